@@ -4,7 +4,7 @@ add_library(fdsm_sim STATIC
   programs/clients.cpp programs/job.cpp programs/job_record.cpp programs/lifetime.cpp programs/racer.cpp
   programs/interior.cpp programs/roaming.cpp
   world/cluster.cpp world/disk.cpp world/fabric.cpp world/machine.cpp world/memory.cpp world/process.cpp
-  world/show.cpp world/uplinks.cpp world/world.cpp)
+  world/direct.cpp world/entrusted_memory.cpp world/show.cpp world/uplinks.cpp world/world.cpp)
 target_include_directories(fdsm_sim PUBLIC .)
 target_link_libraries(fdsm_sim PUBLIC fdsm_core)
 fdsm_unity(fdsm_sim)

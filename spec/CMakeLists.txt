@@ -1,6 +1,6 @@
 # Each scenario holds with all the rules, and fails without any one of those listed for it.
 function(check_model scenario bounds)
-  set(check ${CMAKE_CURRENT_SOURCE_DIR}/check.sh)
+  set(check env MODEL=${model} ${CMAKE_CURRENT_SOURCE_DIR}/check.sh)
   separate_arguments(bounds)
   add_test(NAME model.${scenario} COMMAND ${check} holds ${bounds})
   set_tests_properties(model.${scenario} PROPERTIES LABELS "model;no-sanitizer" COST 10)
@@ -10,6 +10,7 @@ function(check_model scenario bounds)
   endforeach()
 endfunction()
 
+set(model page.pml)
 check_model(handoff "RESETS=1 RESTARTS=0 WRITES=1 HANDOFFS=2 COPIES=1"
             NO_THIRD_COPY NO_SAVE_BEFORE_READ NO_SAVE_BEFORE_HANDOFF NO_FLOOR NO_GRANT_ONCE NO_GENERATION_CHECK
             NO_FENCE NO_DRIFT_MARGIN NO_STEWARD_LEASE)
@@ -17,6 +18,9 @@ check_model(late_saves "RESETS=1 RESTARTS=0 WRITES=2 HANDOFFS=1 COPIES=0" NO_ORD
 check_model(empty_disks "RESETS=1 RESTARTS=2 WRITES=1 HANDOFFS=0 COPIES=0"
             NO_DISTRUST_AFTER_RESTART NO_EARLY_RECALL NO_SAME_INCARNATION)
 check_model(two_stewards "RESETS=2 RESTARTS=0 WRITES=1 HANDOFFS=0 COPIES=0" NO_PROMISE NO_RESTAMP)
+set(model direct.pml)
+check_model(direct "IMPORTS=2 SENDS=2 WRITES=1" NO_SHUT_BEFORE_SEND NO_UNMAP_BEFORE_DONE NO_SERIAL NO_END_AT_INVALIDATION
+            NO_NODE_OPENS NO_LATE_OPENING NO_COPY_AFTER_HOLE NO_REACH_FIRST NO_LATE_MAPPING NO_UNDO)
 
 set_property(DIRECTORY PROPERTY LABELS simulated)
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Searches every state of page.pml within the given bounds.
+# Searches every state of $MODEL, by default page.pml, within the given bounds.
 # Usage: check.sh holds|fails RESETS=1 RESTARTS=0 WRITES=2 HANDOFFS=2 COPIES=1 [NO_RULE]
 set -euo pipefail
 
@@ -7,10 +7,10 @@ expected=$1
 shift
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-cp "$(dirname "$0")/page.pml" "$work"
+cp "$(dirname "$0")/${MODEL:-page.pml}" "$work/model.pml"
 cd "$work"
 
-spin "${@/#/-D}" -a page.pml
+spin "${@/#/-D}" -a model.pml
 cc -w -O1 -DSAFETY -DNOREDUCE -DNOFAIR -DMEMLIM="${MEMORY_MB:-4000}" pan.c -o pan
 ./pan -m100000 -w22 -n -E | tee report
 

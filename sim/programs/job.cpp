@@ -14,7 +14,7 @@ Job::Job(Cluster& cluster, Duration beat, std::uint64_t steps, bool ranks_fail)
       beat_(beat),
       steps_(steps),
       ranks_fail_(ranks_fail),
-      subcycles_(random_.one_of({1, 2, 2, 6})),
+      subcycles_(random_.one_of({1, 2, 6, cluster.size() > 16 ? 6 : 16})),
       rank_count_(cluster.size() > 16 ? cluster.size() : random_.between(1, 6)),
       cells_(rank_count_ * random_.between(1, 3)),
       slots_a_page_(random_.one_of({1, 1, 2, 5, 64})),
@@ -170,6 +170,7 @@ Task Job::run(Rank& rank) {
   };
   process.join(rank.membership);
   process.map();
+  rank.direct = std::make_unique<FakeDirect>(world_, process, directs_);
   std::uint64_t step = 0;
   co_await restore(rank, step);
   bool regretted = false;
@@ -187,7 +188,7 @@ Task Job::run(Rank& rank) {
     } else if (step % checkpoint_every_ == 0 || step == steps_) {
       co_await checkpoint(rank, step);
     } else {
-      co_await insist(rank, call::Barrier{});
+      co_await meet(rank, {});
     }
   }
   const auto works_for_it = [&](const Rank& worker) {
@@ -242,12 +243,27 @@ Task Job::work(Rank& worker) {
 }
 
 Task Job::meet_neighbours(Rank& rank, std::uint64_t phase) {
-  if (!neighbour_waits_) co_return co_await insist(rank, call::Barrier{});
+  const call::Barrier barrier{.site = 1 + static_cast<std::uint32_t>(phase % 2)};
+  if (random_.percent(stray_percent_)) rank.process.start_thread(stray(rank));
+  if (!neighbour_waits_) co_return co_await meet(rank, barrier);
   const std::size_t self = rank.membership.rank;
-  co_await store(rank, flag(self), phase);
-  for (const Address neighbour : std::array{flag(self + 1), flag(self + rank_count_ - 1)}) {
-    co_await insist(rank, call::Wait{neighbour.page, neighbour.offset(), phase});
+  co_await store(rank, flag(self, phase), phase);
+  for (const Address neighbour : std::array{flag(self + 1, phase), flag(self + rank_count_ - 1, phase)}) {
+    const call::Wait wait{neighbour.page, neighbour.offset(), phase, barrier.site};
+    bool over = false;
+    co_await rank.direct->wait(wait, over);
+    if (!over) co_await insist(rank, wait);
+    co_await rank.direct->leave();
   }
+}
+
+// Another thread of the rank does what no plan foresees, while the first is at its beat.
+Task Job::stray(Rank& rank) {
+  co_await rank.process.sleep(random_.scaled(2ms));
+  const Address address = cell(random_.below(cells_));
+  const Access access = random_.percent(30) ? Access::write : Access::read;
+  const Mapped mapped = co_await rank.process.touch(address.page, access);
+  if (access == Access::write) rank.process.store(address, word_of(mapped.bytes, address.word));
 }
 
 Task Job::add_fluxes(Rank& rank, std::uint64_t step) {
@@ -259,20 +275,37 @@ Task Job::add_fluxes(Rank& rank, std::uint64_t step) {
   process.store(flux(), word_of(before.bytes, flux().word) + 1);
   if (uses_locks_) co_await make(rank, process.call(call::Unlock{name}));
   co_await make(rank, process.fetch_add(sum(), 1));
-  co_await insist(rank, call::Barrier{});
+  co_await meet(rank, {});
   co_await expect(rank, flux(), step * rank_count_);
   co_await expect(rank, sum(), step * rank_count_);
 }
 
-// As the library does, but its patience and its node's stirs are left to chance.
 Task Job::meet(Rank& rank, call::Barrier call) {
+  bool for_node = false;
+  bool passed = false;
+  co_await rank.direct->arrive(call.site, for_node);
+  co_await meet_on_board(rank, call, for_node, passed);
+  if (passed) {
+    const Roster::Beat beat{.wait = {.site = call.site}};
+    co_await rank.direct->log(beat);
+  } else {
+    rank.pass.hand_in();
+    if (rank.membership.rank == 0) call.ticket = {rank.membership.attempt, ++rank.tickets_made};
+    co_await insist(rank, call);
+    rank.pass.renew(rank.ticket);
+  }
+  co_await rank.direct->leave();
+}
+
+// As the library does, but its patience and its node's stirs are left to chance.
+Task Job::meet_on_board(Rank& rank, const call::Barrier& call, bool for_node, bool& passed) {
   const std::uint32_t self = rank.membership.rank;
   rank.stirs += random_.below(16 * rank_count_) == 0 ? 1 : 0;
-  const auto [number, quiet] = rank.pass.enter(call.purpose, 0, rank.stirs);
+  const auto [number, quiet] = rank.pass.enter(call.purpose, call.site, rank.stirs);
   if (number) {
     Board board{
         boards_.try_emplace(rank.membership.attempt, rank_count_ * Board::places_a_rank).first->second};
-    quiet ? board.arrive(*number, self, call.purpose, call.values) : board.bar(*number, self);
+    quiet && !for_node ? board.arrive(*number, self, call.purpose, call.values) : board.bar(*number, self);
     Board::Verdict verdict = Board::Verdict::waits;
     while (verdict == Board::Verdict::waits) {
       co_await rank.process.sleep(random_.scaled(300us));
@@ -284,13 +317,10 @@ Task Job::meet(Rank& rank, call::Barrier call) {
       co_await rank.process.sleep(random_.scaled(300us));
       std::vector<std::byte> room;
       const auto result = board.combine(*number, call.purpose, room);
-      co_return rank.values.assign(result.begin(), result.end());
+      passed = true;
+      rank.values.assign(result.begin(), result.end());
     }
   }
-  rank.pass.hand_in();
-  if (self == 0) call.ticket = {rank.membership.attempt, ++rank.tickets_made};
-  co_await insist(rank, call);
-  rank.pass.renew(rank.ticket);
 }
 
 Task Job::add_up(Rank& rank, std::uint64_t step) {

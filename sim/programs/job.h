@@ -6,6 +6,7 @@
 #include "programs/interior.h"
 #include "programs/job_record.h"
 #include "programs/workload.h"
+#include "world/direct.h"
 
 namespace fdsm::sim {
 
@@ -32,6 +33,7 @@ class Job final : public Workload {
     BoardTicket ticket{};  ///< From its last call.
     std::uint64_t tickets_made = 0;
     std::uint64_t stirs = 0;
+    std::unique_ptr<FakeDirect> direct{};
 
     void take(const Answer& answer) {
       result = answer.value;
@@ -52,6 +54,8 @@ class Job final : public Workload {
   void start_worker(const Rank& rank);
   Task work(Rank& worker);
   Task meet(Rank& rank, call::Barrier call);
+  Task meet_on_board(Rank& rank, const call::Barrier& call, bool for_node, bool& passed);
+  Task stray(Rank& rank);
   Task add_up(Rank& rank, std::uint64_t step);
   Task meet_neighbours(Rank& rank, std::uint64_t phase);
   Task checkpoint(Rank& rank, std::uint64_t step);
@@ -65,11 +69,13 @@ class Job final : public Workload {
   [[nodiscard]] Address address_of(std::size_t slot) const;
   [[nodiscard]] std::set<PageId> shared_pages() const;
   [[nodiscard]] Address cell(std::size_t index) const { return address_of(index % cells_); }
-  [[nodiscard]] Address flag(std::size_t rank) const { return address_of(cells_ + rank % rank_count_); }
-  [[nodiscard]] Address flux() const { return address_of(cells_ + rank_count_); }
-  [[nodiscard]] Address sum() const { return address_of(cells_ + rank_count_ + 1); }
+  [[nodiscard]] Address flag(std::size_t rank, std::uint64_t phase) const {
+    return address_of(cells_ + (phase * rank_count_ + rank % rank_count_) % flags_);
+  }
+  [[nodiscard]] Address flux() const { return address_of(cells_ + flags_); }
+  [[nodiscard]] Address sum() const { return address_of(cells_ + flags_ + 1); }
   /// The two are equal outside the workers' sections.
-  [[nodiscard]] Address twin(std::size_t which) const { return address_of(cells_ + rank_count_ + 2 + which); }
+  [[nodiscard]] Address twin(std::size_t which) const { return address_of(cells_ + flags_ + 2 + which); }
 
   Cluster& cluster_;
   World& world_;
@@ -81,6 +87,8 @@ class Job final : public Workload {
   std::uint64_t subcycles_;
   std::size_t rank_count_;
   std::size_t cells_;
+  /// With two for each rank, which take turns, no flag is stored to while others wait for it.
+  std::size_t flags_ = rank_count_ * random_.between(1, 2);
   std::size_t slots_a_page_;
   std::uint64_t page_stride_;
   std::uint64_t checkpoint_every_;
@@ -104,6 +112,8 @@ class Job final : public Workload {
   std::vector<std::vector<std::uint64_t>> serial_;
   Interior interior_{cluster_, rank_count_, shared_pages()};
   std::map<std::uint32_t, std::vector<Board::Place>> boards_;  ///< By attempt.
+  std::vector<FakeDirect*> directs_;
+  std::uint64_t stray_percent_ = random_.one_of({0, 0, 5, 30});
   std::deque<Rank> ranks_;
   std::deque<Rank> workers_;  ///< The ranks' other processes.
   std::uint32_t attempt_ = 0;

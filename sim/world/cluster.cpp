@@ -91,6 +91,9 @@ void Cluster::require_exclusive(const Machine& user, PageId page, Access access)
   for (const NodeId holder : holders_[page]) {
     Machine& other = machine(holder);
     if (&other == &user || !other.up()) continue;
+    world_.require(!other.memory().entrusted(page, conflicting),
+                   "ownership: node {} and a rank of node {} can both use page {}, and one can write it",
+                   raw(user.id()), raw(other.id()), raw(page));
     const FakeMemory::Page* held = other.memory().usable(page, conflicting);
     if (held == nullptr) continue;
     world_.require(!held->saved && std::ranges::none_of(other.processes(), &Process::maps),

@@ -30,6 +30,8 @@ void FakeMemory::install(std::span<const Frame> frames) {
     const auto [page, fresh] = pages_.try_emplace(frame.page, Page{.bytes = frame.bytes, .lent = frame.lent});
     world_.require(fresh, "contract: installed page {}, which is held", raw(frame.page));
     aside_.erase(frame.page);
+    world_.require(!reserved_.contains(frame.page), "contract: installed page {}, which is imported",
+                   raw(frame.page));
     machine_.cluster().note_holder(frame.page, machine_.id());
     raise(frame.page, page->second, frame.access);
   }
@@ -59,6 +61,11 @@ void FakeMemory::protect(std::span<const PageId> pages) {
     machine_.about_to_protect(id);
     machine_.trace("memory protect p{}", raw(id));
     Page& page = held(id, "protect");
+    page.openers.clear();
+    if (page.gated) {
+      ungate(id, page);
+      continue;
+    }
     world_.require(page.access == Access::write, "contract: protected page {}, which is not writable",
                    raw(id));
     page.access = Access::read;
@@ -69,7 +76,7 @@ void FakeMemory::discard(std::span<const PageId> pages) {
   require_sorted(pages);
   for (const PageId id : pages) {
     machine_.trace("memory discard p{}", raw(id));
-    held(id, "discard");
+    world_.require(!held(id, "discard").gated, "contract: discarded page {}, which is gated", raw(id));
     pages_.erase(id);
   }
 }
@@ -79,7 +86,9 @@ bool FakeMemory::mapped(PageId id) { return !held(id, "mapped").users.empty(); }
 std::vector<ProcessId> FakeMemory::strangers_to(std::span<const PageId> pages) {
   std::vector<ProcessId> strangers;
   for (const Process* process : machine_.processes()) {
-    const auto used = [&](PageId id) { return held(id, "strangers_to").users.contains(process); };
+    const auto used = [&](PageId id) {
+      return held(id, "strangers_to").users.contains(process) || pages_[id].former.contains(process);
+    };
     if (process->alive() && std::ranges::none_of(pages, used)) strangers.push_back(process->id());
   }
   return strangers;
@@ -222,6 +231,14 @@ void FakeMemory::unpark() {
 }
 
 const FakeMemory::Page* FakeMemory::usable(const Process& process, PageId id, Access access) const {
+  if (process.roster() != nullptr && !stopped(process)) {
+    if (process.may_open_late({id})) return nullptr;
+    const auto& frames = access == Access::read ? reserved_ : pages_;
+    const auto own = frames.find(id);
+    if (own != frames.end() &&
+        (access == Access::read ? own->second.users : own->second.openers).contains(&process))
+      return &own->second;
+  }
   const bool held_back = access == Access::write && stores_held_.contains(process.id());
   const Page* page = stopped(process) || held_back ? nullptr : usable(id, access);
   return page != nullptr && page->lent && !borrowers_.contains(process.id()) ? nullptr : page;
@@ -236,9 +253,11 @@ const FakeMemory::Page* FakeMemory::usable(PageId id, Access access) const {
 void FakeMemory::when_usable(Process& process, PageId page, Access access, World::Action then,
                              std::optional<PageId> lower) {
   if (usable(process, page, access) != nullptr) {
-    pages_.at(page).users.insert(&process);
+    frame(page)->users.insert(&process);
     return then();
   }
+  if (process.roster() != nullptr && process.may_open_late({page}))
+    return process.later(200us, [=, this, &process] { when_usable(process, page, access, then, lower); });
   const bool parked = stopped(process);
   machine_.trace("process {} {} p{} access {}", raw(process.id()), parked ? "parks at" : "faults on",
                  raw(page), raw(access));
@@ -276,6 +295,8 @@ void FakeMemory::fill(const Process& process, PageId page, const PageBytes& byte
 }
 
 void FakeMemory::forget(const Process& process) {
+  std::erase(ranks_, &process);
+  for (auto& [id, page] : reserved_) page.users.erase(&process);
   for (auto& [id, page] : pages_) page.users.erase(&process);
   waiters_.remove_if([&process](const Waiter& waiter) { return waiter.process == &process; });
 }

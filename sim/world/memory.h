@@ -21,6 +21,16 @@ class FakeMemory final : public Memory {
     bool saved = false;
     bool lent = false;
     std::set<const Process*> users;
+    bool gated = false;
+    Process* gatekeeper = nullptr;
+    std::set<const Process*> openers{};   ///< It is writable in their page tables, whatever its access.
+    std::set<const Process*> reachers{};  ///< As by OwnPages::reach.
+    std::set<const Process*> former{};    ///< Users.
+
+    void unmap(const Process& process) {
+      if (users.erase(&process) != 0) former.insert(&process);
+      openers.erase(&process);
+    }
   };
 
   FakeMemory(World& world, Machine& machine) : world_(world), machine_(machine) {}
@@ -45,6 +55,20 @@ class FakeMemory final : public Memory {
   Awaited awaited(PageId page) override;
   void set_deadline(Time deadline) override;
   void hold_back(std::vector<LockLimit> limits);
+
+  Roster* roster(ProcessId process) override;
+  bool may_entrust(ProcessId process, PageRun run, Access access) override;
+  bool reserve(PageRun run) override;
+  void revoke(ProcessId process, PageRun run) override;
+  void gate(ProcessId process, PageRun run) override;
+  /// It has a roster.
+  void add_rank(Process& process) { ranks_.push_back(&process); }
+  /// Held or reserved, or else null.
+  [[nodiscard]] Page* frame(PageId page);
+  /// As the kernel would, whoever asks.
+  void unprotect(const Process& process, PageId page);
+  /// Some rank has that access now, beyond the node's own.
+  [[nodiscard]] bool entrusted(PageId page, Access access);
 
   /// Its deadline has passed.
   [[nodiscard]] bool stopped(const Process& process) const;
@@ -77,6 +101,8 @@ class FakeMemory final : public Memory {
     Time runs_at{};  ///< By the world's clock, once it is woken.
   };
 
+  [[nodiscard]] Process* rank(ProcessId id);
+  void ungate(PageId id, Page& page);
   void unpark();
   Page& held(PageId page, const char* action);
   void require_sorted(std::span<const PageId> pages);
@@ -86,6 +112,8 @@ class FakeMemory final : public Memory {
   World& world_;
   Machine& machine_;
   std::map<PageId, Page> pages_;
+  std::map<PageId, Page> reserved_;
+  std::vector<Process*> ranks_;
   std::map<PageId, SharedBytes> aside_;
   std::list<Waiter> waiters_;
   std::map<PageId, Time> seen_running_until_;

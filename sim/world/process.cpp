@@ -29,6 +29,12 @@ void Process::join(Membership membership) {
   machine_.input().join(id_, std::move(membership));
 }
 
+Roster& Process::make_roster() {
+  roster_ = std::make_unique<Roster>();
+  machine_.memory().add_rank(*this);
+  return *roster_;
+}
+
 void Process::start_thread(Task thread) {
   ++unfinished_;
   threads_.push_back(run_thread(std::move(thread)));
@@ -153,7 +159,7 @@ Eventual<Mapped> Process::touch(PageId page, Access access, std::optional<PageId
       machine_.trace("process {} uses p{} access {}", raw(id_), raw(page), raw(access));
       machine_.cluster().require_exclusive(machine_, page, access);
       report_wait(since, false);
-      const FakeMemory::Page& held = *machine_.memory().usable(page, access);
+      const FakeMemory::Page& held = *machine_.memory().frame(page);
       deliver({held.bytes, held.saved, held.lent});
     };
     later(100ns, [this, page, access, use, lower] {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/calls.h"
+#include "core/roster.h"
 #include "core/task.h"
 #include "world/eventual.h"
 #include "world/words.h"
@@ -39,6 +40,12 @@ class Process {
 
   void map();
   void join(Membership membership);
+  Roster& make_roster();
+  /// Null unless it has made one.
+  [[nodiscard]] Roster* roster() const { return roster_.get(); }
+  [[nodiscard]] bool may_open_late(PageRun run) const {
+    return late_openings.may_reach(roster_->opening, run);
+  }
   /// The process exits when its last thread has finished.
   void start_thread(Task thread);
   void kill();
@@ -73,6 +80,8 @@ class Process {
   void fence(std::string_view reason);
 
   std::uint64_t credits = 0;
+  LateCalls late_openings;
+  LateCalls late_mappings;
   /// Names the stores that it was fenced for.
   std::optional<Time> lost_stores;
   /// Its program checks for itself that a call was rightly refused.
@@ -92,6 +101,7 @@ class Process {
   Time answered_at_{};
   Machine& machine_;
   ProcessId id_;
+  std::unique_ptr<Roster> roster_;
   std::uint64_t calls_made_ = 0;
   std::map<CallId, Eventual<Answer>::Deliver> calls_;
   std::vector<World::Action> put_off_;

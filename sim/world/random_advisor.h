@@ -33,7 +33,7 @@ class RandomAdvisor final : public Advisor {
   void leave_meeting(ProcessId /*process*/, std::uint64_t /*meeting*/, std::uint32_t /*site*/) override {
     guess();
   }
-  [[nodiscard]] const Plan* plan(ProcessId /*process*/) override {
+  [[nodiscard]] const Plan* plan(ProcessId process) override {
     plan_ = {};
     while (random_.percent(70)) {
       const auto offset = static_cast<std::uint16_t>(sizeof(std::uint64_t) * random_.below(3));
@@ -42,6 +42,15 @@ class RandomAdvisor final : public Advisor {
       plan_.fetch.push_back({any_run(), random_.percent(25) ? word : Gate{}, random_.percent(80)});
     }
     while (random_.percent(50)) plan_.drop.push_back(any_run());
+    while (random_.percent(50)) {
+      const auto below = [&](std::uint64_t limit) {
+        return static_cast<std::uint32_t>(random_.below(limit));
+      };
+      Lesson lesson{.life = 1 + below(2), .cue_count = 3};
+      for (std::uint32_t site = 0; site < lesson.cue_count; ++site)
+        lesson.cues[site] = {site, below(3), below(2)};
+      advice_.import(process, any_run(), {}, lesson);
+    }
     return &plan_;
   }
   void forget(ProcessId /*process*/) override {}

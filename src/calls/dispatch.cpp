@@ -59,6 +59,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
             exchange_.declare(pending.process, declared);
             finish(id, {});
           },
+          [&](const call::Beats&) { finish(id, {}); },
           [&](const call::Where& where) { coherence_.demand(where.page).locates.push_back(id); },
           [&](const call::Modify& modify) {
             if (!may_write(pending.process, modify.page))

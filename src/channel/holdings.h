@@ -16,9 +16,10 @@ struct PageState {
     writable,
     lent,  ///< Readable through borrowers' mappings only.
     lent_writable,
+    gated,  ///< As `lent`, but one rank opens it for its own stores. See Memory::gate.
   };
 
-  [[nodiscard]] static constexpr bool is_lent(Value state) { return state == lent || state == lent_writable; }
+  [[nodiscard]] static constexpr bool is_lent(Value state) { return state >= lent; }
 
   [[nodiscard]] static constexpr Access access(Value state) {
     if (state == writable || state == lent_writable) return Access::write;

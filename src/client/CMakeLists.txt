@@ -5,7 +5,8 @@ target_link_libraries(fdsm_client_core PUBLIC fdsm_channel fdsm_record fdsm_user
 
 file(GLOB sources RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS *.cpp)
 list(REMOVE_ITEM sources ${core_sources})
-add_library(fdsm SHARED ${sources} ../collective/board.cpp ../collective/elements.cpp)
+add_library(fdsm SHARED ${sources} ../collective/board.cpp ../collective/elements.cpp ../direct/rank_executor.cpp
+                        ../direct/rank_rights.cpp ../exchange/learner.cpp ../exchange/timetable.cpp)
 add_library(fdsm::fdsm ALIAS fdsm)
 target_link_libraries(fdsm PRIVATE fdsm_arrays fdsm_job fdsm_client_core fdsm_userfault ${CMAKE_DL_LIBS})
 target_include_directories(fdsm INTERFACE $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)

@@ -203,13 +203,23 @@ int wait_at_least(Attachment& self, const Piece& word, std::uint64_t value) {
   // The last of its neighbours to arrive finds all their words ready. Its node must still hear of the
   // round, or it would not send them what they are waiting for.
   const auto now = self.link->peek(word.page, word.offset);
-  if (now && (*now > value || (*now == value && self.last_awaited == value))) return FDSM_OK;
+  const auto over = [&]() -> int {
+    if (const Direct::Turn direct = self.direct()) direct->leave();
+    return FDSM_OK;
+  };
+  if (now && (*now > value || (*now == value && self.last_awaited == value))) return over();
   const std::uint32_t site = call_site();
-  if (self.last_awaited.exchange(value) != value) self.link->about_to_meet();
-  return raw(
-      Caller{*self.link, self.timeout()}
+  const bool first = self.last_awaited.exchange(value) != value;
+  const Caller::Whole whole{*self.link, self.timeout()};
+  if (const Direct::Turn direct = self.direct();
+      direct && direct->wait({word.page, word.offset, value, site}))
+    return FDSM_OK;
+  if (first) self.link->about_to_meet();
+  const Outcome outcome =
+      Caller{*self.link, {}}
           .ask({.kind = Kind::wait, .offset = word.offset, .length = site, .page = word.page, .value = value})
-          .outcome);
+          .outcome;
+  return outcome == Outcome::ok ? over() : raw(outcome);
 }
 
 }  // namespace
@@ -271,7 +281,13 @@ int fdsm_prefetch(fdsm_t* dsm, uint64_t offset, size_t bytes, int for_writing) {
     const Access wanted = for_writing != 0 ? Access::write : Access::read;
     std::uint64_t first = offset / page_size;
     const std::uint64_t end = first + range.pages();
-    while (first < end && self.link->table().access(PageId{first}) >= wanted) ++first;
+    const Direct::Turn direct = self.direct();
+    const auto is_ready = [&](PageId page) {
+      const PageState::Value state = self.link->table().state(page);
+      return PageState::access(state) >= wanted || state == PageState::gated ||
+             (wanted == Access::read && direct && direct->imports(page));
+    };
+    while (first < end && is_ready(PageId{first})) ++first;
     if (first < end) {
       caller.hint(
           {.kind = Kind::prefetch, .variety = raw(wanted), .page = PageId{first}, .value = end - first});

@@ -62,8 +62,15 @@ struct Attachment : fdsm_handle {
   Purpose last_collective{};
   std::size_t pieces_done = 0;
 
+  /// Empty unless this is the handle through which a rank has mapped the block. A child of fork is left out,
+  /// since its descriptors may be another thread's.
+  [[nodiscard]] Direct::Turn direct() const {
+    const Mapping* const mapped = link->usable() && link->channel().mapped ? Mapping::current() : nullptr;
+    const bool own = mapped != nullptr && &mapped->link() == link.get() && link->is_rank();
+    return Direct::Turn{own ? &mapped->direct() : nullptr};
+  }
   [[nodiscard]] Answer meet(call::Barrier call) {
-    return huddle.meet(std::move(call), static_cast<std::uint32_t>(place->rank),
+    return huddle.meet(std::move(call), direct(), static_cast<std::uint32_t>(place->rank),
                        static_cast<std::uint32_t>(place->ranks));
   }
   /// As set by fdsm_set_timeout.

@@ -1,6 +1,7 @@
 // The block as this process's memory.
 #pragma once
 
+#include "client/direct.h"
 #include "client/guard.h"
 #include "client/views.h"
 #include "paging/userfault.h"
@@ -19,6 +20,7 @@ class Mapping {
 
   [[nodiscard]] void* base() const { return region_.data(); }
   [[nodiscard]] NodeLink& link() const { return link_; }
+  [[nodiscard]] Direct& direct() const { return *direct_; }
   [[nodiscard]] bool serves_kernel_faults() const { return userfault_.serves_kernel_faults(); }
 
   /// This process's, or null.
@@ -35,6 +37,7 @@ class Mapping {
   std::unique_ptr<Guard> guard_;
   Region nameplate_;
   Region region_;
+  std::unique_ptr<Direct> direct_ = std::make_unique<Direct>(link_, userfault_);
 };
 
 }  // namespace fdsm

@@ -169,16 +169,22 @@ std::optional<std::uint64_t> NodeLink::peek(PageId page, std::size_t offset) con
   std::uint64_t word = 0;
   if (read_cached(page, offset, &word, sizeof word)) return word;
   if (!usable() || !rank_ || !channel().mapped) return std::nullopt;
-  const Time deadline = channel().deadline.load(std::memory_order_acquire);
   const auto in_reach = [&] {
     const PageState::Value state = table_.state(page);
     return state == PageState::writable || (PageState::is_lent(state) && channel().borrows);
   };
   if (!in_reach()) return std::nullopt;
+  // If the page left meanwhile, the word is its last here, or the zero of a hole.
+  word = word_in_file(page, offset).value_or(0);
+  return word != 0 && in_reach() ? std::optional{word} : std::nullopt;
+}
+
+std::optional<std::uint64_t> NodeLink::word_in_file(PageId page, std::size_t offset) const {
+  const Time deadline = channel().deadline.load(std::memory_order_acquire);
+  std::uint64_t word = 0;
   const auto load = [&](std::byte* from) {
     word = std::atomic_ref{*reinterpret_cast<std::uint64_t*>(from + offset)}.load(std::memory_order_acquire);
-    // If the page left meanwhile, the word is its last here, or the zero of a hole.
-    return word != 0 && in_reach();
+    return true;
   };
   return view_.read(page, load) && boot_time() < deadline ? std::optional{word} : std::nullopt;
 }

@@ -79,6 +79,8 @@ class NodeLink final : public Connection {
   /// A word of the block, if that takes no message. A rank that maps the block could load it anyway, so it
   /// need not be saved, and ranks of one node wait for each other without closing each other's pages.
   [[nodiscard]] std::optional<std::uint64_t> peek(PageId page, std::size_t offset) const;
+  /// From whatever frame the file has there. None if it has none, or the deadline has passed.
+  [[nodiscard]] std::optional<std::uint64_t> word_in_file(PageId page, std::size_t offset) const;
   /// Call it before a barrier or a round of waits. It unmaps the copies that the node will then give up.
   void about_to_meet() {
     if (!inherited() && channel().mapped.load(std::memory_order_relaxed)) unmapper_.begin(channel().unmaps);

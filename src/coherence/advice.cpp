@@ -8,6 +8,7 @@ Advice::Advice(Context& context, Coherence& coherence)
     : context_(context), coherence_(coherence), table_(coherence.table_), frames_(coherence.frames_) {}
 
 PageView Advice::view(PageId id) const {
+  if (coherence_.imports_.covers(id)) return {.asked = Access::read};
   const Page* page = table_.find(id);
   if (page == nullptr) return {};
   PageView view{page->role == Role::owner, !page->copy_set.empty(), page->role == Role::reader, page->access};
@@ -69,6 +70,11 @@ void Advice::want_unmapped(PageId id) {
 }
 
 void Advice::pull(PageRun run) { coherence_.puller_.pull_soon(run); }
+
+void Advice::import(ProcessId process, PageRun run, Gate when, const Lesson& lesson) {
+  if (const Roster* const roster = context_.ports.memory.roster(process))
+    coherence_.imports_.ask(process, run, {roster->beat + 1, when}, lesson, UINT64_MAX);
+}
 
 void Advice::pull_at_barrier(PageGroup group, PageGroup::Mask mapped) {
   coherence_.puller_.pull(group, {.beat = context_.beat, .standing = false}, mapped);

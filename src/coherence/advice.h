@@ -8,6 +8,7 @@
 namespace fdsm {
 
 class Coherence;
+struct Lesson;
 struct Plan;
 
 struct PageView {
@@ -42,6 +43,8 @@ class Advice {
   void want_unmapped(PageId id);
   /// Asks for copies of a run of pages by groups, which costs far less. Their owners take no advice on it.
   void pull(PageRun run);
+  /// As Imports::ask, from the next beat on. Only inside Advisor::plan.
+  void import(ProcessId process, PageRun run, Gate when, const Lesson& lesson);
   /// Asks for copies, to come once their writers have reached the barrier that this node is at. Not amid page
   /// steps.
   void pull_at_barrier(PageGroup group, PageGroup::Mask mapped);

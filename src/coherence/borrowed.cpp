@@ -11,11 +11,15 @@ constexpr std::size_t most_confirmations = 1024;
 }  // namespace
 
 void Borrowed::note(const Page& page) {
-  if (!page.unsaved || !context_.lending()) return;
-  Shard& shard = shards_[context_.layout.shard_of(page.id)];
+  if (page.unsaved) note(page.id, page.version.interval);
+}
+
+void Borrowed::note(PageId page, std::uint32_t interval) {
+  if (!context_.lending()) return;
+  Shard& shard = shards_[context_.layout.shard_of(page)];
   shard.pages.resize(context_.layout.shard_pages());
-  shard.pages[raw(page.id) % context_.layout.shard_pages()] = true;
-  shard.interval = std::max(shard.interval, page.version.interval);
+  shard.pages[raw(page) % context_.layout.shard_pages()] = true;
+  shard.interval = std::max(shard.interval, interval);
 }
 
 // They are forgotten now and not at the answer, which says nothing about a version that comes meanwhile.

@@ -15,6 +15,7 @@ class Borrowed {
 
   /// Call it whenever a copy or a grant has been taken.
   void note(const Page& page);
+  void note(PageId page, std::uint32_t interval);
   [[nodiscard]] bool empty() const { return shards_.empty(); }
   /// Has each of them confirmed by a firm read. `mark` is a new place in the order of dirty pages.
   void call_in(std::uint64_t mark);

@@ -4,6 +4,7 @@
 
 #include "coherence/exposure.h"
 #include "coherence/gates.h"
+#include "coherence/imports.h"
 #include "coherence/owner.h"
 #include "coherence/pusher.h"
 #include "coherence/reclaimer.h"
@@ -45,6 +46,7 @@ class Coherence final : public Occupant {
   [[nodiscard]] Exposure& exposure() { return exposure_; }
   [[nodiscard]] Puller& puller() { return puller_; }
   [[nodiscard]] Pusher& pusher() { return pusher_; }
+  [[nodiscard]] Imports& imports() { return imports_; }
   [[nodiscard]] Advisor& advisor() { return stays_.advisor(); }
   [[nodiscard]] Sweep& sweep() { return sweep_; }
   [[nodiscard]] LocalWork& local() { return local_; }
@@ -77,6 +79,9 @@ class Coherence final : public Occupant {
   void on(Peer from, const msg::Hasten& hasten) { pusher_.on(from, hasten); }
   void on(Peer from, msg::Push push) { puller_.on(from, std::move(push)); }
   void on(Peer from, const msg::Done& done) { pusher_.on(from, done); }
+  void on(Peer from, const msg::Import& import) { pusher_.on(from, import); }
+  void on(Peer from, const msg::Exported& answer) { imports_.on(from, answer); }
+  void on(Peer from, const msg::ImportEnded& ended) { pusher_.on(from, ended); }
 
   void begin_turn();
   /// True if it did anything. What does not fit in this turn asks for another.
@@ -125,7 +130,9 @@ class Coherence final : public Occupant {
   LocalWork local_;
   Gates gates_;
   Puller puller_{context_, links_, tenancies_, table_, frames_, borrowed_, router_};
-  Pusher pusher_{context_, links_, tenancies_, table_, frames_, invalidation_, local_, gates_};
+  Imports imports_{context_, links_, tenancies_, table_, borrowed_, router_, puller_};
+  Exports exports_{context_, links_};
+  Pusher pusher_{context_, links_, tenancies_, table_, frames_, invalidation_, local_, gates_, exports_};
   Combiner combiner_;
   Release release_;
   Stays stays_{context_, table_, router_};

@@ -40,6 +40,8 @@ class Puller {
   /// Some of them have been asked for, and have not come.
   [[nodiscard]] bool expects(PageGroup group);
   [[nodiscard]] bool covers(PageId page) { return covering(page) != nullptr; }
+  /// No peer if the page must not be pulled.
+  [[nodiscard]] Peer source_of(PageId id);
 
   /// For a page that is not here. True if a pull will serve all that programs want of it.
   [[nodiscard]] bool brings(Page& page);
@@ -66,8 +68,6 @@ class Puller {
   [[nodiscard]] const Tenancy* active_tenancy(PageId page) const;
   [[nodiscard]] Pending* covering(PageId page);
   [[nodiscard]] bool may_drop(Page& page);
-  /// No peer if the page must not be pulled.
-  [[nodiscard]] Peer source_of(PageId id);
   void hasten(Pending& pull, Gate gate);
   [[nodiscard]] std::optional<Pending> take_pending(Peer from, const msg::Push& push);
   [[nodiscard]] bool take_copy(Page& page, const Pending& pull, msg::PushedPage& copy);

@@ -53,6 +53,7 @@ void Pusher::beat(ProcessId process, std::uint64_t name) {
 }
 
 void Pusher::leave(ProcessId process) {
+  ungate(exports_.leave(process));
   if (beats_.erase(process) == 0) return;
   if (beats_.empty()) writers_.clear();
   // Their readers would otherwise wait for a beat that never comes.
@@ -95,6 +96,7 @@ void Pusher::look_at_hastened() {
       return order.reader == reader && gates_.reached(order.pull.gate).value_or(false);
     });
   }
+  for (Order& order : std::span{due_}.subspan(before)) order.early = true;
 }
 
 void Pusher::on(Peer from, const msg::Done& done) {
@@ -103,6 +105,67 @@ void Pusher::on(Peer from, const msg::Done& done) {
     if (page != nullptr && invalidation_.drop(*page, from, done.serial) && page->rewritten)
       to_open_.push_back(id);
   });
+}
+
+bool Pusher::awaits_beat(bool barrier) const {
+  return std::ranges::any_of(waiting_,
+                             [&](const Order& order) { return !barrier || order.pull.gate == Gate{}; });
+}
+
+void Pusher::on(Peer from, const msg::Import& import) {
+  if (!grant(from, import)) links_.send(from, msg::Exported{import.subject, import.serial, {}});
+}
+
+bool Pusher::grant(Peer reader, const msg::Import& import) {
+  const PageRun run{import.subject.page, import.count};
+  const ShardId shard = context_.layout.shard_of(run.first);
+  const std::optional<ProcessId> writer =
+      beats_.size() == 1 ? beats_.begin()->first : writer_of(PageGroup::of(run.first));
+  if (!writer || !context_.lending() || run.count - 1 >= context_.layout.shard_pages()) return false;
+  std::vector<Page*> pages;
+  for_each_group(run, context_.layout.block_pages(), [&](PageGroup group) {
+    if (context_.layout.shard_of(group.first) != shard) return;
+    for_each_owned({reader, {{group.first, import.subject.generation}, group.pages}}, [&](Page& page) {
+      // A rank sends only at its beats.
+      const bool too_late = page.hastened && import.gate != Gate{};
+      const bool awaited = frames_.may_be_held(page) && context_.ports.memory.awaited(page.id) != Awaited::no;
+      if (!contested(page) && exports_.may_join(page, reader) && !too_late && !awaited)
+        pages.push_back(&page);
+    });
+  });
+  if (pages.size() != run.count) return false;
+  for (Page* page : pages) {
+    if (page->gated) continue;
+    if (page->access == Access::write) frames_.protect_in_passing(*page);
+    to_open_.push_back(page->id);
+  }
+  frames_.apply();
+  if (!exports_.begin(*writer, reader, import)) return false;
+  for (Page* page : pages) {
+    std::erase_if(page->copy_set, [&](const Reader& entry) { return entry.tenant.peer == reader; });
+    page->copy_set.emplace_back(Reader{{reader, import.tenancy}, import.serial});
+  }
+  return true;
+}
+
+void Pusher::on(Peer from, const msg::ImportEnded& ended) {
+  ungate(exports_.end(from, ended.serial));
+  const PageRun run{ended.subject.page, std::min(ended.count, context_.layout.shard_pages())};
+  for_each_group(run, context_.layout.block_pages(), [&](PageGroup group) {
+    on(from, msg::Done{{group.first, ended.subject.generation}, group.pages, ended.serial});
+  });
+}
+
+void Pusher::ungate(std::span<const PageRun> runs) {
+  for (const PageRun run : runs) {
+    for (const PageId id : run.pages()) {
+      Page* page = table_.find(id);
+      if (page == nullptr || !page->gated) continue;
+      frames_.protect_in_passing(*page);
+      to_open_.push_back(id);
+    }
+  }
+  if (!runs.empty()) frames_.apply();
 }
 
 template <class Visit>
@@ -156,6 +219,7 @@ void Pusher::push(const Order& order) {
       ++context_.counters.versions_lent;
     }
     page.pushed = pull.beat != 0 && pull.standing;
+    page.hastened = order.early;
     push.pages |= PageGroup::of(page.id).pages;
     push.copies.push_back({page.epoch, version, !page.saved(), frames_.snapshot(page)});
   });
@@ -205,15 +269,18 @@ void Pusher::open_soon(const Order& order) {
 bool Pusher::open() {
   if (std::exchange(reopening_, false)) {
     for (const Order& order : waiting_) open_soon(order);
+    for (const PageRun run : exports_.runs()) std::ranges::copy(run.pages(), std::back_inserter(to_open_));
   }
   if (to_open_.empty()) return false;
   std::ranges::sort(to_open_);
   for (const PageId id : to_open_) {
     Page* page = table_.find(id);
     if (page == nullptr || page->role != Role::owner || page->access != Access::read) continue;
-    if (!page->copy_set.empty() || page->leaving || (page->activity && page->traffic().pulled)) continue;
+    const std::optional<ProcessId> gatekeeper = exports_.gatekeeper(*page);
+    if (!page->copy_set.empty() && !gatekeeper) continue;
+    if (page->leaving || (page->activity && page->traffic().pulled)) continue;
     if (!page->activity && !page->ready && !page->shown) {
-      if (local_.may_open(*page)) frames_.allow_writing(*page);
+      if (local_.may_open(*page)) frames_.allow_writing(*page, gatekeeper);
     } else if (page->traffic().queue.empty()) {
       page->demand().write = true;
       table_.wake(*page);

@@ -5,6 +5,7 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "coherence/exports.h"
 #include "coherence/gates.h"
 #include "coherence/invalidation.h"
 #include "coherence/local_work.h"
@@ -14,7 +15,7 @@ namespace fdsm {
 class Pusher {
  public:
   Pusher(Context& context, Links& links, const Tenancies& tenancies, PageTable& table, Frames& frames,
-         Invalidation& invalidation, LocalWork& local, Gates& gates)
+         Invalidation& invalidation, LocalWork& local, Gates& gates, Exports& exports)
       : context_(context),
         links_(links),
         tenancies_(tenancies),
@@ -22,7 +23,8 @@ class Pusher {
         frames_(frames),
         invalidation_(invalidation),
         local_(local),
-        gates_(gates) {}
+        gates_(gates),
+        exports_(exports) {}
 
   /// The process has come to the beat with that name.
   void beat(ProcessId process, std::uint64_t name);
@@ -33,10 +35,14 @@ class Pusher {
   void reopen() { reopening_ = true; }
   /// It has more to send, which waits for nothing but a turn.
   [[nodiscard]] bool busy() const { return !due_.empty(); }
+  /// Some pull waits for a beat, which may be a barrier only if it names no word.
+  [[nodiscard]] bool awaits_beat(bool barrier) const;
 
   void on(Peer from, const msg::Pull& pull);
   void on(Peer from, const msg::Hasten& hasten);
   void on(Peer from, const msg::Done& done);
+  void on(Peer from, const msg::Import& import);
+  void on(Peer from, const msg::ImportEnded& ended);
 
   void begin_turn();
   /// True if it did anything. Not amid page steps.
@@ -49,6 +55,7 @@ class Pusher {
     msg::Pull pull;
     std::vector<Gate> hastened{};
     bool saved_for = false;
+    bool early = false;  ///< It has become due between beats.
 
     [[nodiscard]] PageGroup group() const { return {pull.subject.page, pull.pages}; }
   };
@@ -70,6 +77,10 @@ class Pusher {
   void push(const Order& order);
   bool push_due();
 
+  [[nodiscard]] bool grant(Peer reader, const msg::Import& import);
+  /// Exports of these pages have ended.
+  void ungate(std::span<const PageRun> runs);
+
   void open_soon(const Order& order);
   bool open();
 
@@ -81,6 +92,7 @@ class Pusher {
   Invalidation& invalidation_;
   LocalWork& local_;
   Gates& gates_;
+  Exports& exports_;
   boost::container::flat_map<ProcessId, std::uint64_t> beats_;  ///< The name of each one's last.
   std::map<PageId, ProcessId> writers_;
   std::vector<Order> waiting_;

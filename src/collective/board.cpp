@@ -14,6 +14,8 @@ namespace {
 constexpr int use_bits = 20;
 /// So many meetings on the board save more than it can cost the node to have missed one that mattered.
 constexpr std::uint64_t paying_run = 1024;
+/// Work after so many quiet meetings at a site belongs to what follows their loop.
+constexpr std::uint64_t shortest_quiet_loop = 8;
 /// After so many, a rank that stays away is only late. Fewer gain little beside such a wait.
 constexpr std::uint64_t proving_run = 64;
 
@@ -87,15 +89,17 @@ void BoardPass::waited_in_vain() {
   calls_to_skip_ = backoff_ = doubts ? std::max(2 * backoff_, proving_run) : 0;
 }
 
-BoardPass::Entry BoardPass::enter(const Purpose& purpose, std::uint32_t site, std::uint64_t stirs) {
+BoardPass::Entry BoardPass::enter(const Purpose& purpose, std::uint32_t site, std::uint64_t stirs,
+                                  bool logged) {
   const bool stirred = std::exchange(stirs_, stirs) != stirs;
   Site& last = sites_.at(last_site_);
   if (serial_ != 0 && uses_ != 0) {
     ++passes_;
-    if (stirred && last.quiet_times < last.needed + paying_run)
+    if (stirred && !logged && last.quiet_times < last.needed + paying_run)
       last = {.needed = 2 * std::max(last.quiet_times, last.needed)};
   }
-  last.quiet_times = stirred ? 0 : last.quiet_times + 1;
+  const bool ends_loop = logged && last.quiet_times >= last.needed + shortest_quiet_loop;
+  last.quiet_times = stirred ? (ends_loop ? last.needed : 0) : last.quiet_times + 1;
   last_site_ = (std::uint64_t{site} + 8 * std::uint64_t{purpose.bytes} + raw(purpose.kind)) % sites_.size();
 
   const Site& here = sites_.at(last_site_);

@@ -60,8 +60,10 @@ class BoardPass {
     bool quiet = false;                   ///< Otherwise it bars itself.
   };
 
-  /// For each call. `stirs` is the node's count of what it has done that concerns this process.
-  [[nodiscard]] Entry enter(const Purpose& purpose, std::uint32_t site, std::uint64_t stirs);
+  /// For each call. `stirs` is the node's count of what it has done that concerns this process. It loses
+  /// little by a meeting that is `logged` for it.
+  [[nodiscard]] Entry enter(const Purpose& purpose, std::uint32_t site, std::uint64_t stirs,
+                            bool logged = false);
   /// Some rank has not come, and may have no way to the board.
   void waited_in_vain();
   /// Before the call goes to the node. If that times out, the next must go there too.

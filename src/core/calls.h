@@ -66,6 +66,10 @@ struct Declare {
   };
   std::vector<Mailbox> mailboxes;
 };
+/// Answers once the node has acted on the beats in the process's roster.
+struct Beats {
+  static constexpr bool only_asks = true;
+};
 struct Sync {
   /// Also the stores of other processes and of those that have gone. The answer is then the highest attempt
   /// of which this node has lost stores.
@@ -168,7 +172,7 @@ struct Patience {
 using Call = std::variant<call::Read, call::Modify, call::Wait, call::Sync, call::Lock, call::Unlock,
                           call::Barrier, call::Checkpoint, call::AwaitCommit, call::ReadPinned, call::Restore,
                           call::Where, call::Survey, call::Spread, call::Stocktake, call::Flush, call::Step,
-                          call::Patience, call::Declare>;
+                          call::Patience, call::Declare, call::Beats>;
 
 /// In the order of the C API's codes.
 enum class Outcome : std::uint8_t { ok, invalid, unavailable, unknown, fenced, holder_died };

@@ -19,6 +19,8 @@ namespace fdsm {
   X(handoffs, "Pages granted to other nodes")                                                      \
   X(copies_served, "Copies sent as the owner")                                                     \
   X(pages_pushed, "Copies sent in groups, as readers' plans asked")                                \
+  X(imports, "Runs of pages that ranks were left to get from their writers")                       \
+  X(pages_imported, "Pages that ranks got that way, without their nodes")                          \
   X(pulls_hastened, "Groups that a program needed before their time")                              \
   X(reads_in_passing, "Explicit reads answered by an owner without a copy")                        \
   X(bundles_combined, "Bundles of operations sent on as a delegate")                               \

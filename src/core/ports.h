@@ -12,6 +12,7 @@
 namespace fdsm {
 
 struct Batch;
+struct Roster;
 
 struct DeputyAnswer {
   NodeId node{};
@@ -106,6 +107,19 @@ class Memory {
   [[nodiscard]] virtual Awaited awaited(PageId page) = 0;
   /// No process may use any page at or after this time, until a later one is set. It never falls.
   virtual void set_deadline(Time deadline) = 0;
+
+  /// Null unless the process maps the block. It lasts for this turn.
+  [[nodiscard]] virtual Roster* roster(ProcessId process) = 0;
+  /// The process has an address, and could be given these pages with that access while they are lent.
+  [[nodiscard]] virtual bool may_entrust(ProcessId process, PageRun run, Access access) = 0;
+  /// Makes frames for pages that are not held, which processes that import them fill and map. False if it
+  /// cannot.
+  [[nodiscard]] virtual bool reserve(PageRun run) = 0;
+  /// Takes those frames from every process. The import must have left that process's roster.
+  virtual void revoke(ProcessId process, PageRun run) = 0;
+  /// Lets the process store to these lent pages whenever its roster shows them returned, until they are
+  /// protected. Threads that wait to store go on, or fault again.
+  virtual void gate(ProcessId process, PageRun run) = 0;
 };
 
 /// Names a stored version until it is erased. Never zero.

@@ -32,6 +32,7 @@ struct Tuning {
   bool prefetch = true;
   bool replay = true;  ///< Prefetching also repeats what a process needed between the same two meetings.
   bool turns = true;   ///< Processes that fight over pages keep them all for a while, in turn.
+  bool direct = true;  ///< The ranks of a job that lends pass steady strips without their nodes.
   bool seat_writers = true;   ///< Keeps one of a checkpoint's three copies on its writer's machine.
   bool shared_memory = true;  ///< Between nodes of one address, in place of TCP.
   bool compress = true;       ///< Batches for other machines.

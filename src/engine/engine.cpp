@@ -23,6 +23,7 @@ struct Engine::Parts {
         keeper(context, links, directory, recovered),
         advisor(make_advisor ? make_advisor(advice) : make_prefetcher()) {
     coherence.listen_to(*advisor);
+    exchange.before_logged_beats = [this](ProcessId process) { advisor->pause(process, false); };
     tenancies.add(saver);
     tenancies.add(coherence);
     tenancies.add(lock_tables);
@@ -181,6 +182,7 @@ struct Engine::Parts {
     batches.clear();
     if (links.missed_time()) return;
     processes.follow_era();
+    exchange.catch_up();
     deliver();
     for (auto& input : std::exchange(inputs, {})) {
       std::visit(Overloaded{

@@ -18,6 +18,8 @@ class Beats {
 
   void barrier(std::uint64_t number) { add(number << round_bits); }
   void round() { add(name() + 1); }
+  /// A barrier that has no number, since no node has held it.
+  void board() { add((name() | ((1U << round_bits / 2) - 1)) + 1); }
 
   /// The count of the first beat with that name or a later one. Empty if that is long past, or still to come.
   [[nodiscard]] std::optional<std::uint64_t> count_at(std::uint64_t name) const {
@@ -26,7 +28,7 @@ class Beats {
   }
 
  private:
-  /// A name is a barrier's number, then a count of the rounds of waits since.
+  /// A name is a barrier's number, then counts of the meetings on a board and the rounds of waits since.
   static constexpr int round_bits = 24;
   static constexpr std::size_t remembered = 256;
 

@@ -20,18 +20,28 @@ constexpr std::uint64_t longest_learnt_hint = 4096;
 constexpr Duration barrier_patience = std::chrono::milliseconds{1};
 constexpr Duration round_patience = std::chrono::microseconds{200};
 constexpr Duration patience_for_a_page = std::chrono::microseconds{10};
+/// A process calls its node at so many visits of a site after one at which the node had work.
+constexpr std::uint8_t calls_after_work = 4;
 
 }  // namespace
 
 Exchange::Exchange(Context& context, Coherence& coherence)
-    : context_(context), coherence_(coherence), executor_(context, coherence) {
+    : context_(context), coherence_(coherence), executor_(context, coherence, [this] { ask_for_imports(); }) {
   coherence.watch_pages(*this);
 }
 
-void Exchange::join(ProcessId process, std::uint32_t rank) {
+Exchange::Member& Exchange::enrol(ProcessId process) {
+  const auto found = members_.find(process);
+  if (found != members_.end()) return found->second;
+  return members_.emplace(process, Member{.importer{context_, coherence_.imports(), rests_, process}})
+      .first->second;
+}
+
+void Exchange::join(ProcessId process, std::uint32_t rank, bool one_machine) {
   if (!context_.settings.tuning.prefetch) return;
-  Member& member = members_[process];
+  Member& member = enrol(process);
   member.rank = rank;
+  member.one_machine = one_machine;
   if (auto bequest = bequests_.extract(rank)) (member.learner = std::move(bequest.mapped()))->rewind();
 }
 
@@ -148,14 +158,74 @@ bool Exchange::advance() {
   }
   for (const auto& [group, beat] : hasty_) coherence_.puller().pull(group, {beat}, 0);
   hasty_.clear();
-  return executor_.advance() || any;
+  take_back_imports();
+  any = executor_.advance() || any;
+  return catch_up() || any;
 }
 
-void Exchange::sample(Learner& learner) {
-  for (const PageRun run : learner.plan().drop) {
+void Exchange::ask_for_imports() {
+  for (auto& [process, member] : members_) member.importer.ask();
+  for (auto& [process, member] : members_) {
+    for (auto& [other, follower] : members_) {
+      if (other != process) follower.importer.follow(member.importer, *follower.learner);
+    }
+  }
+}
+
+void Exchange::take_back_imports() {
+  for (const Imports::Import& import : coherence_.imports().take_ended()) {
+    const auto found = members_.find(import.process);
+    if (found == members_.end()) continue;
+    rests_.note_end(import);
+    executor_.amend(import.process, found->second.importer.take_back(import, *found->second.learner));
+  }
+}
+
+// A process logs a beat and then looks at what its node needs. The node says that and then looks at the log.
+bool Exchange::catch_up() {
+  bool any = false;
+  for (auto& [process, member] : members_) {
+    Roster* const roster =
+        member.rank && context_.settings.tuning.direct ? context_.ports.memory.roster(process) : nullptr;
+    if (roster == nullptr) continue;
+    const auto say = [](std::atomic<bool>& flag, bool value) {
+      if (flag != value) flag = value;
+    };
+    const auto needs = [&](bool barrier) {
+      return executor_.awaits_beat(process, barrier) || coherence_.pusher().awaits_beat(barrier);
+    };
+    say(roster->one_machine, member.one_machine);
+    say(roster->invited, context_.lending());
+    say(roster->learning, member.learner->exchanges());
+    say(roster->needs_round, needs(false) || !awaited_here_.empty());
+    say(roster->needs_barrier, needs(true));
+    const std::uint64_t taken = roster->pages_taken;
+    context_.counters.pages_imported += taken - std::exchange(member.pages_taken, taken);
+    const std::uint64_t unread = roster->log_written - roster->log_read;
+    if (unread != 0) before_logged_beats(process);
+    for (std::uint64_t left = std::min(unread, Roster::logged_beats); left != 0; --left, any = true) {
+      const Roster::Beat logged = roster->log[roster->log_read % Roster::logged_beats];
+      ++roster->log_read;
+      if (logged.is_round) {
+        wait(process, logged.wait);
+      } else {
+        if (member.put_off_at != never) beat_at_barrier(process, member);
+        member.round.clear();
+        member.awaits_node = false;
+        sample(member);
+        member.learner->board(logged.wait.site);
+        beat(process, member, logged.wait.site);
+      }
+    }
+  }
+  return any;
+}
+
+void Exchange::sample(Member& member) {
+  for (const PageRun run : member.importer.rest().drop) {
     const Page* const last = coherence_.find(PageId{raw(run.first) + run.count - 1});
     if (last != nullptr && last->role == Role::reader)
-      learner.sample(last->id, coherence_.frames().glance(*last).low);
+      member.learner->sample(last->id, coherence_.frames().glance(*last).low);
   }
 }
 
@@ -176,21 +246,22 @@ void Exchange::reach_barrier(ProcessId process, std::uint64_t barrier, std::uint
 
 void Exchange::beat_at_barrier(ProcessId process, Member& member) {
   member.put_off_at = never;
-  sample(*member.learner);
-  beat(process, member, member.site, member.learner->barrier(member.barrier, member.site));
+  sample(member);
+  member.learner->barrier(member.barrier, member.site);
+  beat(process, member, member.site);
 }
 
 // One packet then serves all of a node's ranks, and so does one turn.
 void Exchange::all_at_barrier() {
   for (auto& [process, member] : members_) {
     if (std::exchange(member.awaits_node, false) && member.put_off_at == never)
-      executor_.beat(process, member.learner->beats().name(), member.learner->plan());
+      executor_.beat(process, member.learner->beats().name(), member.importer.rest());
   }
 }
 
 void Exchange::wait(ProcessId process, const call::Wait& wait) {
   if (!context_.settings.tuning.prefetch || !context_.layout.in_block(wait.page)) return;
-  Member& member = members_[process];
+  Member& member = enrol(process);
   // Another thread has come to a barrier first.
   if (member.put_off_at != never) beat_at_barrier(process, member);
   std::vector<call::Wait>& round = member.round;
@@ -204,8 +275,9 @@ void Exchange::wait(ProcessId process, const call::Wait& wait) {
     foresee_round(member, wait);
     round.clear();
     member.awaits_node = false;
-    sample(*member.learner);
-    beat(process, member, wait.site, member.learner->round(wait));
+    sample(member);
+    member.learner->round(wait);
+    beat(process, member, wait.site);
   } else {
     member.learner->wait(wait);
   }
@@ -214,7 +286,12 @@ void Exchange::wait(ProcessId process, const call::Wait& wait) {
   if (page != nullptr && page->role == Role::owner) awaited_here_.insert(wait.page);
 }
 
-void Exchange::beat(ProcessId process, Member& member, std::uint32_t site, const Plan& next) {
+void Exchange::beat(ProcessId process, Member& member, std::uint32_t site) {
+  member.importer.divide(*member.learner);
+  const Plan& next = member.importer.rest();
+  Roster* const roster =
+      next.fetch.empty() && next.drop.empty() ? nullptr : context_.ports.memory.roster(process);
+  if (roster != nullptr) roster->calls_wanted_at(site) = calls_after_work;
   member.site = site;
   member.held_since = never;
   member.released = false;

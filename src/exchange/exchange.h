@@ -7,7 +7,7 @@
 #include <boost/container/flat_set.hpp>
 
 #include "exchange/executor.h"
-#include "exchange/learner.h"
+#include "exchange/importer.h"
 
 namespace fdsm {
 
@@ -16,7 +16,7 @@ class Exchange final : public PageWatcher {
   Exchange(Context& context, Coherence& coherence);
 
   /// The process will take part in this node's barriers.
-  void join(ProcessId process, std::uint32_t rank);
+  void join(ProcessId process, std::uint32_t rank, bool one_machine);
   void leave(ProcessId process);
 
   /// It has faulted on the page.
@@ -41,6 +41,10 @@ class Exchange final : public PageWatcher {
   /// Dirty pages have been saved for a call, which may have been a checkpoint.
   void saved();
 
+  /// Takes in the beats that processes have logged. It comes before a turn's inputs. True if there were any.
+  bool catch_up();
+  /// Called before those of a process.
+  std::function<void(ProcessId)> before_logged_beats;
   /// True if it did anything. Not amid page steps, whose changes of access have yet to be made.
   bool advance();
 
@@ -48,8 +52,11 @@ class Exchange final : public PageWatcher {
 
  private:
   struct Member {
+    Importer importer;
     std::unique_ptr<Learner> learner = std::make_unique<Learner>();
     std::optional<std::uint32_t> rank;
+    bool one_machine = false;
+    std::uint64_t pages_taken = 0;  ///< As its roster last said.
     std::vector<call::Wait> round;  ///< Empty if its last beat was a barrier.
     std::uint64_t barrier = 0;
     std::uint32_t site = 0;
@@ -63,12 +70,15 @@ class Exchange final : public PageWatcher {
     bool released = true;
   };
 
+  Member& enrol(ProcessId process);
   [[nodiscard]] Learner* learner_of(ProcessId process);
   /// It has come by plan, and waits for a fault.
   [[nodiscard]] bool on_trial(const Learner& learner, PageId page);
   void load(Learner& learner, PageId page);
-  void sample(Learner& learner);
-  void beat(ProcessId process, Member& member, std::uint32_t site, const Plan& next);
+  void sample(Member& member);
+  void beat(ProcessId process, Member& member, std::uint32_t site);
+  void ask_for_imports();
+  void take_back_imports();
   void beat_at_barrier(ProcessId process, Member& member);
   void note_pace(const Beats& beats);
   [[nodiscard]] bool expecting(ProcessId process, const Member& member);
@@ -78,6 +88,7 @@ class Exchange final : public PageWatcher {
   Context& context_;
   Coherence& coherence_;
   Executor executor_;
+  ImportRests rests_;
   std::map<ProcessId, Member> members_;
   /// What the ranks of an earlier attempt had learnt.
   std::map<std::uint32_t, std::unique_ptr<Learner>> bequests_;

@@ -30,6 +30,7 @@ void Executor::take(Member& member, const Plan& plan) const {
   for (const PageRun run : plan.drop)
     for_each_group(run, limit, [&](PageGroup group) { member.next_dropped.push_back(group); });
   for (const Plan::Fetch& fetch : plan.fetch) {
+    member.fetches_by_beat |= fetch.when == Gate{};
     for_each_group(fetch.run, limit, [&](PageGroup group) {
       member.next_fetched.push_back(group);
       std::vector<Fetch>& fetches = member.to_fetch;
@@ -52,6 +53,7 @@ void Executor::beat(ProcessId process, std::uint64_t name, const Plan& next) {
   member.next_fetched.clear();
   member.next_dropped.clear();
   member.to_fetch.clear();
+  member.fetches_by_beat = false;
   take(member, next);
   if (const Plan* advised = coherence_.advisor().plan(process)) take(member, *advised);
   merge_groups(member.next_fetched);
@@ -64,9 +66,25 @@ void Executor::beat(ProcessId process, std::uint64_t name, const Plan& next) {
   if (!to_unmap_.empty()) context_.ports.memory.expect_discard(process, to_unmap_);
 }
 
+void Executor::amend(ProcessId process, const Plan& more) {
+  const auto member = members_.find(process);
+  if (member == members_.end() || more.fetch.empty()) return;
+  take(member->second, more);
+  merge_groups(member->second.next_fetched);
+  behind_ = true;
+}
+
+bool Executor::awaits_beat(ProcessId process, bool barrier) const {
+  const auto found = members_.find(process);
+  if (found == members_.end()) return false;
+  const Member& member = found->second;
+  return !member.next_dropped.empty() || (barrier ? member.fetches_by_beat : !member.next_fetched.empty());
+}
+
 void Executor::leave(ProcessId process) {
   members_.erase(process);
   coherence_.pusher().leave(process);
+  coherence_.imports().leave(process);
 }
 
 // Of the processes that share a copy, the last to come to the beat gives it up.
@@ -88,7 +106,7 @@ bool Executor::being_unmapped() {
   return any && context_.now - unmapping_since_ < Memory::longest_unmapping;
 }
 
-void Executor::carry_out(Member& member) {
+void Executor::carry_out(ProcessId process, Member& member) {
   for (const Fetch& fetch : member.to_fetch) member.to_drop.push_back(fetch.group);
   if (member.to_drop.empty()) return;
   merge_groups(member.to_drop);
@@ -96,8 +114,12 @@ void Executor::carry_out(Member& member) {
   given_up_ = member.to_drop;
   coherence_.puller().drop(member.to_drop);
   std::erase_if(member.to_drop, [](PageGroup group) { return group.pages == 0; });
+  before_pulls_();
   std::erase_if(member.to_fetch, [&](Fetch& fetch) {
     fetch.group.pages &= mask_in(given_up_, fetch.group.first);
+    fetch.group.for_each([&](PageId id) {
+      if (coherence_.imports().find(process, {id}) != nullptr) fetch.group.remove(id);
+    });
     coherence_.puller().pull(fetch.group, {member.beat + 1, fetch.when}, fetch.mapped);
     fetch.group.pages &= mask_in(member.to_drop, fetch.group.first);
     return fetch.group.pages == 0;
@@ -110,7 +132,7 @@ bool Executor::advance() {
   if (being_unmapped()) return context_.wake_at(context_.now + Memory::unmapping_look), false;
   lingering_ = false;
   unmapping_since_ = never;
-  for (Member& member : members_ | std::views::values) carry_out(member);
+  for (auto& [process, member] : members_) carry_out(process, member);
   return std::exchange(behind_, false);
 }
 

@@ -10,11 +10,18 @@ namespace fdsm {
 
 class Executor {
  public:
-  Executor(Context& context, Coherence& coherence) : context_(context), coherence_(coherence) {}
+  /// `before_pulls` is called when copies have been given up. What a process imports by then is not pulled
+  /// for it.
+  Executor(Context& context, Coherence& coherence, std::function<void()> before_pulls)
+      : context_(context), coherence_(coherence), before_pulls_(std::move(before_pulls)) {}
 
   /// The process has come to the beat with that name. Has what other nodes have asked for at it sent, and the
   /// plan that was proposed for it carried out, and takes `next` for the beat after it.
   void beat(ProcessId process, std::uint64_t name, const Plan& next);
+  /// Adds to the plan for its next beat.
+  void amend(ProcessId process, const Plan& more);
+  /// It has copies to give up at its next beat, or pages to wait for.
+  [[nodiscard]] bool awaits_beat(ProcessId process, bool barrier) const;
   void leave(ProcessId process);
   /// Asks for the pages of a run that are not here, to come at once.
   void fetch_now(PageRun run) { coherence_.puller().pull_soon(run); }
@@ -45,6 +52,7 @@ class Executor {
     Groups awaited;  ///< Those of them that may not have come.
     Groups next_fetched;
     Groups next_dropped;
+    bool fetches_by_beat = false;  ///< Some of `next_fetched` wait for no word.
     /// What advance() has yet to do.
     Groups to_drop;
     std::vector<Fetch> to_fetch;
@@ -54,10 +62,11 @@ class Executor {
   /// Without the pages whose copies some process is using, or has been sent early.
   [[nodiscard]] PageGroup unneeded(PageGroup group, const Member& asking) const;
   [[nodiscard]] bool being_unmapped();
-  void carry_out(Member& member);
+  void carry_out(ProcessId process, Member& member);
 
   Context& context_;
   Coherence& coherence_;
+  std::function<void()> before_pulls_;
   std::map<ProcessId, Member> members_;
   std::vector<PageId> to_unmap_;
   Groups given_up_;

@@ -46,6 +46,12 @@ const Plan& Learner::barrier(std::uint64_t number, std::uint32_t site) {
   return beat(site, nullptr);
 }
 
+const Plan& Learner::board(std::uint32_t site) {
+  beats_.board();
+  barrier_at_ = beats_.count();
+  return beat(site, nullptr);
+}
+
 const Plan& Learner::round(const call::Wait& first) {
   if (mailboxes_.size() >= most_mailboxes) {
     erase_if(copies_, [](const auto& entry) { return entry.second.mailbox != nullptr; });
@@ -109,7 +115,7 @@ void Learner::follow(Mailbox& leader, Mailbox& box) {
 
 void Learner::wait(const call::Wait& wait) {
   Mailbox& box = mailbox(wait.page, wait.offset);
-  follow(*leader_, box);
+  if (leader_ != nullptr) follow(*leader_, box);
   open(box, wait.value, round_site_);
 }
 
@@ -118,6 +124,7 @@ void Learner::waited(const call::Wait& wait, NodeId writer) {
 }
 
 void Learner::declare(const call::Declare& declared) {
+  exchanges_ = true;
   Mailbox* first = nullptr;
   for (const auto& [run, offset] : declared.mailboxes) {
     if (copies_.size() + run.count > most_copies || mailboxes_.size() >= most_mailboxes) return;
@@ -149,7 +156,7 @@ void Learner::open(Mailbox& box, std::uint64_t value, std::uint32_t site) {
     mail_.push_back(*box.declared);
     return next_.drop.push_back(*box.declared);
   }
-  const std::span<const PageId> pages = box.timetable.beat(site);
+  const std::span<const PageId> pages = box.timetable.beat(box.siteless ? 0 : site);
   presume(pages);
   for (const PageId page : pages) append(mail_, page);
   box.timetable.forecast(forecasts_);
@@ -330,6 +337,7 @@ bool Learner::invalidated(PageId page, NodeId writer, std::uint64_t beat) {
   const auto found = copies_.find(page);
   if (found == copies_.end()) return false;
   Copy& copy = found->second;
+  exchanges_ = true;
   const bool first = !copy.writer && copy.state == faulted;
   // An owner whose programs never meet others would send nothing until it was hurried.
   copy.writer = beat != 0 ? std::optional{writer} : std::nullopt;
@@ -355,6 +363,42 @@ bool Learner::invalidated(PageId page, NodeId writer, std::uint64_t beat) {
   ++hasty_misses_;
   copy.state = asked;
   return copy.hasty = true;
+}
+
+std::optional<Lesson> Learner::lesson(PageId page) {
+  const auto found = copies_.find(page);
+  if (found == copies_.end()) return std::nullopt;
+  const Copy& copy = found->second;
+  if (copy.alike != 0 && copy.most_alike == Copy{}.most_alike) return std::nullopt;
+  Lesson lesson{.life = copy.life};
+  if (const Mailbox* const box = copy.mailbox) {
+    lesson.life = box->life;
+    lesson.mailbox = box->next_value();
+    lesson.mailbox.value = box->value;
+    lesson.stride = box->stride;
+    lesson.declared = box->declared.has_value();
+  }
+  // A cue of zeros has a siteless mailbox bring the page each time.
+  lesson.declared ? void(lesson.cue_count = 1) : timetable_of(copy).teach(page, lesson);
+  return lesson.cue_count != 0 && lesson.life != 0 ? std::optional{lesson} : std::nullopt;
+}
+
+void Learner::adopt(PageId page, const Lesson& lesson) {
+  forget(page);
+  Copy& copy = copies_[page] = {.state = Copy::State::asked, .life = lesson.life};
+  if (lesson.mailbox != Gate{}) {
+    Mailbox& box = mailbox(lesson.mailbox.page, lesson.mailbox.offset);
+    box.value = lesson.mailbox.value;
+    box.stride = lesson.stride;
+    box.life = lesson.life;
+    box.siteless = lesson.declared;
+    copy.mailbox = &box;
+  }
+  timetable_of(copy).adopt(page, lesson);
+}
+
+void Learner::doubt(PageId page) {
+  if (const auto found = copies_.find(page); found != copies_.end()) timetable_of(found->second).doubt(page);
 }
 
 bool Learner::plans_for(PageId page) const {

@@ -18,8 +18,9 @@ class Learner {
  public:
   [[nodiscard]] const Beats& beats() const { return beats_; }
 
-  /// These two are beats. Each returns the plan for the next.
+  /// These three are beats. Each returns the plan for the next.
   const Plan& barrier(std::uint64_t number, std::uint32_t site);
+  const Plan& board(std::uint32_t site);
   const Plan& round(const call::Wait& first);
   /// A later wait of the round.
   void wait(const call::Wait& wait);
@@ -42,6 +43,16 @@ class Learner {
   /// Another process takes this one's place, and runs the same program from its start.
   void rewind();
 
+  /// For a page that it has just proposed to fetch, unless that may have ceased to change.
+  [[nodiscard]] std::optional<Lesson> lesson(PageId page);
+  /// Plans the page as the learner that gave the lesson at this beat will.
+  void adopt(PageId page, const Lesson& lesson);
+  /// It has been fetched with no trials, and must pass them again.
+  void doubt(PageId page);
+  void forget(PageId page);
+  /// Some page that the process loads has been rewritten, or declared.
+  [[nodiscard]] bool exchanges() const { return exchanges_; }
+
   [[nodiscard]] bool has_loaded(PageId page) const { return copies_.contains(page); }
   /// Only for a page that it has loaded.
   [[nodiscard]] bool has_tried(PageId page) const { return copies_.at(page).tried; }
@@ -49,7 +60,6 @@ class Learner {
   [[nodiscard]] const Plan& plan() const { return proposed_; }
   /// What the mailboxes of the present round are expected to bring.
   [[nodiscard]] std::span<const PageRun> mail() const { return mail_; }
-  void forget(PageId page);
 
  private:
   /// A word's offset in the block.
@@ -67,6 +77,7 @@ class Learner {
     Mailbox* leader = nullptr;
     std::vector<Mailbox*> followers;
     std::optional<PageRun> declared;
+    bool siteless = false;  ///< All waits for it count as made at one site.
     Timetable timetable;
     std::vector<Timetable::Forecast> put_off;  ///< Until it closes, since their last copies are in use.
 
@@ -139,6 +150,7 @@ class Learner {
   boost::unordered_flat_map<PageId, Copy> copies_;
   std::int64_t hasty_misses_ = 0;  ///< Hasty copies that have gone unused, less those that were used.
   boost::unordered_flat_map<std::uint32_t, Sharing> sharing_;
+  bool exchanges_ = false;
   bool shares_ = false;  ///< The last beat was at such a site.
   Calendar<PageId> drops_;
   std::vector<Timetable::Forecast> forecasts_;

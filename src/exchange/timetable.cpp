@@ -30,6 +30,28 @@ void Timetable::rewind() {
   }
 }
 
+void Timetable::teach(PageId page, Lesson& lesson) const {
+  static_assert(most_cues <= Lesson{}.cues.size());
+  const auto found = entries_.find(page);
+  if (found == entries_.end()) return;
+  for (const Cue& cue : found->second.cues) {
+    if (!cue.trust.suspended()) lesson.cues[lesson.cue_count++] = {cue.after, cue.site, cue.visits};
+  }
+}
+
+void Timetable::adopt(PageId page, const Lesson& lesson) {
+  Entry& entry = entries_[page] = {.next = Expectation{.presumed = true}};
+  for (const auto& [after, site, visits] : std::span{lesson.cues}.first(lesson.cue_count))
+    entry.cues.push_back({after, site, visits, {}, true, UINT64_MAX});
+  expected_.push_back(page);
+}
+
+void Timetable::doubt(PageId page) {
+  const auto found = entries_.find(page);
+  if (found == entries_.end()) return;
+  for (Cue& cue : found->second.cues) cue.next_trial = 0;
+}
+
 Timetable::Entry* Timetable::find(const Due& due) {
   const auto found = entries_.find(due.page);
   const bool stands =

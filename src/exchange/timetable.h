@@ -10,6 +10,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <span>
 
+#include "core/roster.h"
 #include "core/trust.h"
 #include "core/types.h"
 
@@ -47,6 +48,13 @@ class Timetable {
   void forget(PageId page) { entries_.erase(page); }
   /// The program starts again. Each page's first use takes up its cues.
   void rewind();
+
+  /// Adds the cues by which the page is fetched.
+  void teach(PageId page, Lesson& lesson) const;
+  /// The page has those cues, which are never put on trial, and is expected after the next beat.
+  void adopt(PageId page, const Lesson& lesson);
+  /// Each of its cues is put on trial when it is next acted on.
+  void doubt(PageId page);
 
  private:
   struct Cue {

@@ -8,23 +8,14 @@
 #include <algorithm>
 #include <span>
 
+#include "system/raw_call.h"
+
 namespace fdsm {
 namespace {
 
-constexpr long bytes_between_yields = Unmaps::longest_run * page_size;
 constexpr long sys_pidfd_open = 434;
 constexpr long sys_process_madvise = 440;
-
-/// The library stands in front of madvise and syscall, and they leave the block alone.
-long direct_call(long number, long first, long second, long third, long fourth = 0) {
-  register long r10 __asm__("r10") = fourth;
-  register long r8 __asm__("r8") = 0;
-  __asm__ volatile("syscall"
-                   : "+a"(number)
-                   : "D"(first), "S"(second), "d"(third), "r"(r10), "r"(r8)
-                   : "rcx", "r11", "memory");
-  return number;
-}
+constexpr std::size_t runs_a_call = 64;
 
 }  // namespace
 
@@ -47,33 +38,43 @@ void Unmapper::finish(Unmaps& unmaps) {
 }
 
 void Unmapper::unmap(Unmaps& unmaps) {
-  if (!std::exchange(opened_, true))
-    self_.reset(static_cast<int>(std::max(direct_call(sys_pidfd_open, ::getpid(), 0, 0), -1L)));
   unmaps.begun = asked_;
   for (std::uint64_t done = unmaps.done; done < asked_;) {
-    std::array<iovec, 64> room;  // NOLINT(*-member-init): filled next.
+    std::array<PageRun, runs_a_call> runs;
     std::size_t count = 0;
-    long bytes = 0;
-    for (; done < asked_ && count < room.size() && bytes < bytes_between_yields; ++done, ++count) {
-      const PageRun run = unmaps.runs[done % Unmaps::capacity];
-      // NOLINTNEXTLINE(performance-no-int-to-ptr)
-      room[count] = {reinterpret_cast<void*>(base_ + raw(run.first) * page_size), run.count * page_size};
-      bytes += static_cast<long>(room[count].iov_len);
+    std::uint64_t pages = 0;
+    for (; done < asked_ && count < runs.size() && pages < Unmaps::longest_run; ++done, ++count) {
+      runs[count] = unmaps.runs[done % Unmaps::capacity];
+      pages += runs[count].count;
     }
-    const std::span ranges{room.data(), count};
-    if (bytes >= bytes_between_yields) ::sched_yield();
-    if (self_ && direct_call(sys_process_madvise, self_.get(), reinterpret_cast<long>(ranges.data()),
-                             std::ssize(ranges), MADV_DONTNEED) != bytes) {
-      self_.reset();
-    }
-    for (const iovec& range : self_ ? std::span<iovec>{} : ranges) {
-      // What is not reported as done, the node punches.
-      if (direct_call(SYS_madvise, reinterpret_cast<long>(range.iov_base), static_cast<long>(range.iov_len),
-                      MADV_DONTNEED) != 0)
-        return;
-    }
+    if (pages >= Unmaps::longest_run) ::sched_yield();
+    // What is not reported as done, the node punches.
+    if (!unmap({runs.data(), count})) return;
     unmaps.done.store(done, std::memory_order_release);
   }
+}
+
+bool Unmapper::unmap(std::span<const PageRun> runs) {
+  if (!std::exchange(opened_, true))
+    self_.reset(static_cast<int>(std::max(raw_call(sys_pidfd_open, ::getpid(), 0), -1L)));
+  while (!runs.empty()) {
+    std::array<iovec, runs_a_call> room;  // NOLINT(*-member-init): filled next.
+    const std::span ranges{room.data(), std::min(room.size(), runs.size())};
+    long bytes = 0;
+    for (iovec& range : ranges) {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      range = {reinterpret_cast<void*>(base_ + raw(runs[0].first) * page_size), runs[0].count * page_size};
+      bytes += static_cast<long>(range.iov_len);
+      runs = runs.subspan(1);
+    }
+    if (self_ &&
+        raw_call(sys_process_madvise, self_.get(), ranges.data(), ranges.size(), MADV_DONTNEED, 0) != bytes)
+      self_.reset();
+    for (const iovec& range : self_ ? std::span<iovec>{} : ranges) {
+      if (raw_call(SYS_madvise, range.iov_base, range.iov_len, MADV_DONTNEED) != 0) return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace fdsm

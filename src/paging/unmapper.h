@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <span>
 
 #include "channel/unmaps.h"
 #include "system/fd.h"
@@ -18,6 +19,8 @@ class Unmapper {
   void begin(Unmaps& unmaps);
   /// Once the node has been told of the meeting, or will not be.
   void finish(Unmaps& unmaps);
+  /// For an object that only one thread uses. False if some may still be mapped.
+  [[nodiscard]] bool unmap(std::span<const PageRun> runs);
 
  private:
   void unmap(Unmaps& unmaps);

@@ -56,6 +56,8 @@ class Userfault {
   [[nodiscard]] static Result<Userfault> forbid_holes(const Region& region);
   /// The same, but the access waits.
   [[nodiscard]] static Result<Userfault> catch_holes(const Region& region);
+  /// Makes any access to `region` raise SIGBUS, unless map() has put the page there.
+  [[nodiscard]] static Result<Userfault> forbid_faults(const Region& region);
 
   /// Call it before unmapping the region, which would otherwise wait for the node.
   void stop_watching(const Region& region) const;
@@ -87,7 +89,8 @@ class Userfault {
   [[nodiscard]] Tampering read_faults(std::vector<Fault>& faults) const;
 
  private:
-  [[nodiscard]] static Result<Userfault> watch_holes(const Region& region, std::uint64_t features);
+  [[nodiscard]] static Result<Userfault> watch_holes(const Region& region, std::uint64_t features,
+                                                     std::uint64_t modes = 0);
   int change(unsigned long request, void* argument) const;
 
   Fd fd_;

@@ -23,7 +23,7 @@ class Barriers(UserTest):
         command = FDSM, "run", "-n", RANKS, "--dir", self.dir
         self.job = self.enterContext(Background(*command, "--", WAYWARD, self.meets_by, self.folder / "stop"))
         self.go_on(2)
-        self.assertRegex(self.job.output, r"with [1-9]\d{3,} pages pushed")
+        self.assertRegex(self.job.output, r"[1-9]\d{3,} imported")
 
     def go_on(self, reports):
         for _ in range(reports):
@@ -51,7 +51,8 @@ class Barriers(UserTest):
             monitor.process.terminate()
             status, output = monitor.finish()
             self.assertEqual(status, -signal.SIGTERM, output)
-        *_, before, _, after = map(int, re.findall(r"(\d+) pages pushed", self.job.output))
+        counts = re.findall(r"(\d+) pages pushed, (\d+) imported", self.job.output)
+        *_, before, _, after = (int(pushed) + int(imported) for pushed, imported in counts)
         self.assertGreater(after, before)
         self.finish()
         self.assertEqual(len(self.starts_of(0)), 1, self.job.output)

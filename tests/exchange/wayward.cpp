@@ -160,7 +160,10 @@ void be_rank(bool waits, const std::filesystem::path& stop_file) {
     check(fdsm_broadcast(dsm, &stop, sizeof stop, 0));
     Word pushed = 0;
     check(fdsm_counter(dsm, "pages_pushed", &pushed));
-    if (self == 0) fmt::print("round {} is over, with {} pages pushed\n", round, pushed);
+    Word imported = 0;
+    check(fdsm_counter(dsm, "pages_imported", &imported));
+    if (self == 0)
+      fmt::print("round {} is over, with {} pages pushed, {} imported\n", round, pushed, imported);
   }
 }
 

@@ -38,6 +38,7 @@ struct Process {
   Userfault userfault;
   Region region;
   Unmaps unmaps{};
+  std::unique_ptr<Roster> roster = std::make_unique<Roster>();
 
   ~Process() { userfault.stop_watching(region); }
 
@@ -97,7 +98,7 @@ class Paging : public testing::TestWithParam<bool> {
     pages->add_mapper(
         id, ::getpid(),
         {Fd{::dup(process.userfault.fd())}, reinterpret_cast<std::uintptr_t>(process.region.data())},
-        process.unmaps);
+        process.unmaps, *process.roster);
   }
 
   template <class Done>

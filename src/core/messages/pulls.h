@@ -1,6 +1,7 @@
 // Copies that move by groups. These travel on the numbered channel, and a subject is a group's first page.
 #pragma once
 
+#include "core/lane_address.h"
 #include "core/messages/pages.h"
 #include "core/page_group.h"
 
@@ -53,6 +54,33 @@ struct Done {
   std::uint64_t serial = 0;
 };
 
-using Pulls = boost::mp11::mp_list<Pull, Hasten, Push, Done>;
+/// As a Pull of `count` pages of one shard, which stands until the sender ends it. Their writer is to send
+/// them to the process at `reader` whenever that asks, and first as `beat` and `gate` say. Its subject is any
+/// page.
+struct Import {
+  Subject subject;
+  std::uint64_t count = 0;
+  std::uint64_t tenancy = 0;
+  std::uint64_t serial = 0;
+  std::uint64_t beat = 0;
+  Gate gate;
+  LaneAddress reader;
+};
+
+/// With no address it refuses that Import, or says that its writer has gone.
+struct Exported {
+  Subject subject;
+  std::uint64_t serial = 0;
+  LaneAddress writer;
+};
+
+/// No process of the sender has those pages.
+struct ImportEnded {
+  Subject subject;
+  std::uint64_t count = 0;
+  std::uint64_t serial = 0;
+};
+
+using Pulls = boost::mp11::mp_list<Pull, Hasten, Push, Done, Import, Exported, ImportEnded>;
 
 }  // namespace fdsm::msg

@@ -1,0 +1,181 @@
+#include "world/direct.h"
+
+#include "world/cluster.h"
+
+namespace fdsm::sim {
+
+FakeDirect::FakeDirect(World& world, Process& process, std::vector<FakeDirect*>& all)
+    : world_(world),
+      process_(process),
+      all_(all),
+      self_(static_cast<Lane>(all.size())),
+      executor_(process.make_roster(), *this),
+      longest_stop_(world.random.one_of<Duration>({10us, 2ms, 20ms})),
+      longest_delay_(world.random.one_of<Duration>({1us, 1us, 300us})) {
+  all.push_back(this);
+}
+
+void FakeDirect::connect() {
+  if (!executor_.connected() && process_.roster()->invited) executor_.connect(*this);
+}
+
+Task FakeDirect::arrive(std::uint32_t site, bool& for_node) {
+  connect();
+  executor_.barrier(site);
+  co_await pump();
+  for_node = executor_.calls_node({.wait = {.site = site}});
+}
+
+Task FakeDirect::pump() {
+  co_await executor_.give();
+  co_await executor_.take();
+}
+
+Task FakeDirect::log(Roster::Beat beat) {
+  const Call call = call::Beats{};
+  if (executor_.log(beat)) co_await process_.call(call);
+}
+
+Task FakeDirect::leave() {
+  co_await pump();
+  while (executor_.pages_due() != 0 && world_.random.percent(95)) {
+    co_await process_.sleep(world_.random.scaled(1ms));
+    co_await pump();
+  }
+  executor_.go_on();
+}
+
+Task FakeDirect::wait(call::Wait wait, bool& over) {
+  connect();
+  executor_.wait(wait);
+  over = false;
+  if (!executor_.busy()) co_return;
+  co_await pump();
+  const Roster::Beat beat{true, wait};
+  co_await log(beat);
+  for (over = executor_.reached(wait); !over; over = executor_.reached(wait)) {
+    if (!executor_.imports(wait.page) || world_.random.percent(2)) co_return;
+    co_await process_.sleep(world_.random.scaled(2ms));
+    co_await pump();
+  }
+  world_.count("waits ended by an import");
+}
+
+// The rank's page table.
+
+bool FakeDirect::stops(std::coroutine_handle<> rest) {
+  if (!world_.random.percent(30)) return false;
+  process_.later(world_.random.scaled(longest_stop_), rest);
+  return true;
+}
+
+bool FakeDirect::gated(PageId page) {
+  const FakeMemory::Page* const frame = process_.machine().memory().frame(page);
+  return frame != nullptr && frame->gatekeeper != nullptr;
+}
+
+std::span<const std::byte> FakeDirect::held(PageRun run) {
+  FakeMemory& memory = process_.machine().memory();
+  loaded_.clear();
+  for (const PageId page : run.pages()) {
+    if (memory.usable(page, Access::read) == nullptr ||
+        memory.usable(process_, page, Access::read) == nullptr)
+      return {};
+    memory.frame(page)->users.insert(&process_);
+    loaded_.insert(loaded_.end(), memory.bytes(page).begin(), memory.bytes(page).end());
+  }
+  return loaded_;
+}
+
+bool FakeDirect::protect(PageRun run) {
+  for (const PageId page : run.pages()) {
+    if (FakeMemory::Page* const frame = process_.machine().memory().frame(page))
+      frame->openers.erase(&process_);
+  }
+  return true;
+}
+
+void FakeDirect::unprotect(PageRun run) {
+  for (const PageId page : run.pages()) process_.machine().memory().unprotect(process_, page);
+}
+
+bool FakeDirect::reach(PageRun run) {
+  return std::ranges::all_of(run.pages(), [&](PageId page) {
+    FakeMemory::Page* const frame = process_.machine().memory().frame(page);
+    return frame != nullptr && (frame->reachers.insert(&process_), true);
+  });
+}
+
+std::size_t FakeDirect::fill(std::span<const Filling> fillings) {
+  for (const Filling& filling : fillings) {
+    for (const PageId page : filling.run.pages()) {
+      FakeMemory::Page* const frame = process_.machine().memory().frame(page);
+      if (frame == nullptr || !frame->reachers.contains(&process_)) {
+        world_.count("copies that ended at a revoked frame");
+        return static_cast<std::size_t>(&filling - fillings.data());
+      }
+      auto bytes = std::make_shared<PageBytes>();
+      std::memcpy(bytes->data(), &filling.bytes[(raw(page) - raw(filling.run.first)) * page_size], page_size);
+      world_.require(frame->access == Access::none && (frame->users.empty() || *frame->bytes == *bytes),
+                     "ownership: a rank has overwritten page {} while it was in use", raw(page));
+      frame->bytes = std::move(bytes);
+    }
+  }
+  return fillings.size();
+}
+
+void FakeDirect::map(PageRun run) {
+  Machine& machine = process_.machine();
+  for (const PageId page : run.pages()) {
+    machine.trace("process {} maps p{} itself", raw(process_.id()), raw(page));
+    if (FakeMemory::Page* const frame = machine.memory().frame(page)) frame->users.insert(&process_);
+    // Any of its threads might load it now.
+    if (machine.memory().usable(process_, page, Access::read) != nullptr)
+      machine.cluster().require_exclusive(machine, page, Access::read);
+  }
+}
+
+bool FakeDirect::unmap(std::span<const PageRun> runs) {
+  for (const PageRun run : runs) {
+    for (const PageId page : run.pages()) {
+      if (FakeMemory::Page* const frame = process_.machine().memory().frame(page)) frame->unmap(process_);
+    }
+  }
+  return true;
+}
+
+std::optional<std::uint64_t> FakeDirect::word(PageId page, std::size_t offset) {
+  FakeMemory& memory = process_.machine().memory();
+  if (memory.frame(page) == nullptr || memory.stopped(process_)) return std::nullopt;
+  return word_of(memory.frame(page)->bytes, offset / word_size);
+}
+
+// Its lanes.
+
+Lanes::Lane FakeDirect::open(const LaneAddress& other) {
+  return ways_.try_emplace(static_cast<Lane>(other.name - 1)).first->first;
+}
+
+void FakeDirect::send(Lane lane, const LaneRecord& record, const Payload& payload) {
+  Way& way = ways_.at(lane);
+  way.failed = way.failed || world_.random.below(2000) == 0;
+  if (way.failed) return;
+  process_.machine().trace("process {} sends record {} of import {}", raw(process_.id()), raw(record.kind),
+                           record.serial);
+  way.busy_until = std::max(way.busy_until + 1ns, world_.now() + world_.random.scaled(longest_delay_));
+  world_.after(
+      way.busy_until - world_.now(),
+      [to = all_[raw(lane)], letter = Letter{self_, record, {payload.bytes.begin(), payload.bytes.end()}}] {
+        to->inbox_.push_back(letter);
+      });
+}
+
+void FakeDirect::receive(std::vector<Arrival>& arrivals) {
+  received_.clear();
+  std::erase_if(inbox_, [&](Letter& letter) {
+    return ways_.contains(letter.from) && (received_.push_back(std::move(letter)), true);
+  });
+  for (const Letter& letter : received_) arrivals.push_back({letter.from, letter.record, letter.bytes});
+}
+
+}  // namespace fdsm::sim

@@ -1,0 +1,68 @@
+// A simulated rank's own page table and lanes, for the RankExecutor that the library runs too.
+#pragma once
+
+#include <deque>
+
+#include "direct/rank_executor.h"
+#include "world/process.h"
+
+namespace fdsm::sim {
+
+class FakeDirect final : private OwnPages, private Lanes {
+ public:
+  /// `all` lists the ranks that can reach each other, and gets this one too.
+  FakeDirect(World& world, Process& process, std::vector<FakeDirect*>& all);
+
+  /// As in the library's Direct, but that patience is left to chance.
+  Task arrive(std::uint32_t site, bool& for_node);
+  Task pump();
+  Task log(Roster::Beat beat);
+  Task leave();
+  Task wait(call::Wait wait, bool& over);
+
+ private:
+  struct Letter {
+    Lane from{};
+    LaneRecord record;
+    std::vector<std::byte> bytes;
+  };
+  struct Way {
+    Time busy_until{};
+    bool failed = false;
+  };
+
+  bool gated(PageId page) override;
+  std::span<const std::byte> held(PageRun run) override;
+  bool protect(PageRun run) override;
+  void unprotect(PageRun run) override;
+  void hold_signals(bool /*held*/) override {}
+  bool reach(PageRun run) override;
+  std::size_t fill(std::span<const Filling> fillings) override;
+  void map(PageRun run) override;
+  bool unmap(std::span<const PageRun> runs) override;
+  std::optional<std::uint64_t> word(PageId page, std::size_t offset) override;
+  bool stops(std::coroutine_handle<> rest) override;
+
+  [[nodiscard]] LaneAddress address() const override { return {raw(self_) + std::uint64_t{1}}; }
+  Lane open(const LaneAddress& other) override;
+  void send(Lane lane, const LaneRecord& record, const Payload& payload) override;
+  void flush() override {}
+  void sleep(Duration /*most*/) override {}
+  void receive(std::vector<Arrival>& arrivals) override;
+
+  void connect();
+
+  World& world_;
+  Process& process_;
+  std::vector<FakeDirect*>& all_;
+  Lane self_;
+  RankExecutor executor_;
+  std::map<Lane, Way> ways_;
+  std::deque<Letter> inbox_;
+  std::vector<Letter> received_;
+  std::vector<std::byte> loaded_;
+  Duration longest_stop_;
+  Duration longest_delay_;
+};
+
+}  // namespace fdsm::sim

@@ -1,0 +1,135 @@
+#include "exchange/importer.h"
+
+#include <bit>
+
+namespace fdsm {
+namespace {
+
+/// So many uses pay for an import's beginning and end.
+constexpr std::uint64_t paying_uses = 8;
+constexpr std::uint32_t longest_import_rest = 1024;
+constexpr std::size_t most_import_rests = 65536;
+/// Nothing shows that an imported page is still used, so it goes back on trial after so many beats, as the
+/// program grows older. All ranks' do so together.
+constexpr std::uint64_t shortest_term = 4096;
+constexpr std::uint64_t longest_term = 65536;
+/// For one that follows another rank's, and ends with that.
+constexpr std::uint64_t never_expires = UINT64_MAX;
+
+}  // namespace
+
+void ImportRests::note_end(const Imports::Import& import) {
+  if (import.expires_at == never_expires) return;
+  if (rests_.size() >= most_import_rests) rests_.clear();
+  for (const PageId page : import.run.pages()) {
+    Rest& rest = rests_[page];
+    if (rest.left != 0) continue;
+    rest.left = rest.length =
+        import.uses >= paying_uses ? rest.length / 2 : std::min(2 * rest.length + 1, longest_import_rest);
+  }
+}
+
+bool ImportRests::rests(PageId page, std::uint64_t beat) {
+  const auto found = rests_.find(page);
+  if (found == rests_.end()) return false;
+  Rest& rest = found->second;
+  if (rest.left != 0 && std::exchange(rest.beat, beat) != beat) --rest.left;
+  return rest.left != 0;
+}
+
+template <class Visit>
+void Importer::split(PageRun run, Visit visit) {
+  while (run.count != 0) {
+    Imports::Import* const import = imports_.find(process_, run);
+    const bool inside = import != nullptr && import->run.first <= run.first;
+    const PageId end = import == nullptr ? run.end()
+                       : inside          ? std::min(run.end(), import->run.end())
+                                         : import->run.first;
+    visit(PageRun::between(run.first, end), inside ? import : nullptr);
+    run = PageRun::between(end, run.end());
+  }
+}
+
+void Importer::divide(Learner& learner) {
+  const Roster* const roster = context_.ports.memory.roster(process_);
+  const bool able = roster != nullptr && roster->has_address;
+  const std::uint64_t now = learner.beats().count();
+  const std::uint64_t term = std::clamp(std::bit_ceil(4 * now), shortest_term, longest_term);
+  expires_at_ = (now / term + 1) * term;
+  own_beat_ = able ? roster->beat.load() : 0;
+  rest_.fetch.clear();
+  rest_.drop.clear();
+  entrusted_.clear();
+  candidates_.clear();
+  for (const Plan::Fetch& fetch : learner.plan().fetch) {
+    split(fetch.run, [&](PageRun part, Imports::Import* import) {
+      if (import == nullptr) {
+        rest_.fetch.push_back({part, fetch.when, fetch.mapped});
+        if (able && fetch.mapped) propose(rest_.fetch.back(), learner);
+        return;
+      }
+      ++import->uses;
+      entrusted_.push_back({part, fetch.when});
+      if (!fetch.mapped) std::ranges::for_each(part.pages(), [&](PageId page) { learner.vouch(page); });
+      // Only at the process's latest beat is it sure to have no use for the pages.
+      if (now < import->expires_at || !able) return;
+      roster->log_read == roster->log_written ? imports_.end(part) : rest_.drop.push_back(part);
+    });
+  }
+  for (const PageRun run : learner.plan().drop) {
+    split(run, [&](PageRun part, const Imports::Import* import) {
+      if (import == nullptr) rest_.drop.push_back(part);
+    });
+  }
+}
+
+void Importer::propose(const Plan::Fetch& fetch, Learner& learner) {
+  for (const PageId page : fetch.run.pages()) {
+    if (rests_.rests(page, learner.beats().name())) continue;
+    const std::optional<Lesson> lesson = learner.lesson(page);
+    if (!lesson) continue;
+    Candidate* const last = candidates_.empty() ? nullptr : &candidates_.back();
+    if (last != nullptr && last->run.end() == page && last->when == fetch.when && last->lesson == *lesson) {
+      ++last->run.count;
+    } else if (candidates_.size() < Roster::capacity) {
+      candidates_.push_back({{page}, fetch.when, *lesson});
+    }
+  }
+}
+
+void Importer::ask() {
+  if (candidates_.empty()) return;
+  const Roster* const roster = context_.ports.memory.roster(process_);
+  if (roster == nullptr || roster->beat != own_beat_) return candidates_.clear();
+  for (const Candidate& one : candidates_)
+    imports_.ask(process_, one.run, {own_beat_ + 1, one.when}, one.lesson, expires_at_);
+}
+
+void Importer::follow(const Importer& other, Learner& learner) {
+  for (const Candidate& one : other.candidates_) {
+    const Roster* const roster = context_.ports.memory.roster(process_);
+    const auto shares = [&](PageId page) {
+      return page < one.run.end() && learner.has_loaded(page) &&
+             imports_.find(other.process_, {page}) != nullptr;
+    };
+    for (PageRun part{one.run.first, 0}; roster != nullptr && part.first < one.run.end();) {
+      for (; shares(part.end()); ++part.count) learner.vouch(part.end());
+      imports_.ask(process_, part, {roster->beat + 1, one.when}, one.lesson, never_expires);
+      part = {PageId{raw(part.end()) + 1}, 0};
+    }
+  }
+}
+
+Plan Importer::take_back(const Imports::Import& import, Learner& learner) {
+  std::erase_if(candidates_, [&](const Candidate& one) { return one.run.overlaps(import.run); });
+  for (const PageId page : import.run.pages()) learner.doubt(page);
+  Plan again;
+  for (const auto* fetches : {&entrusted_, &rest_.fetch}) {
+    for (const Plan::Fetch& fetch : *fetches) {
+      if (fetch.run.overlaps(import.run)) again.fetch.push_back({fetch.run.within(import.run), fetch.when});
+    }
+  }
+  return again;
+}
+
+}  // namespace fdsm

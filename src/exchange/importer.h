@@ -1,0 +1,67 @@
+// Hands the steady part of one process's plans to the process itself, as imports, and takes it back when
+// those end. Its learner goes on planning all of it, so the node can take over at any beat.
+#pragma once
+
+#include "coherence/coherence.h"
+#include "exchange/learner.h"
+
+namespace fdsm {
+
+/// Pages whose imports have ended early are pulled for a while, and for twice as long each time. A node's
+/// ranks share this, since one that pulls a page ends the others' imports of it.
+class ImportRests {
+ public:
+  void note_end(const Imports::Import& import);
+  /// For each fetch of the page that could be an import.
+  [[nodiscard]] bool rests(PageId page, std::uint64_t beat);
+
+ private:
+  struct Rest {
+    std::uint32_t length = 0;
+    std::uint32_t left = 0;
+    std::uint64_t beat = 0;
+  };
+  boost::unordered_flat_map<PageId, Rest> rests_;
+};
+
+class Importer {
+ public:
+  Importer(Context& context, Imports& imports, ImportRests& rests, ProcessId process)
+      : context_(context), imports_(imports), rests_(rests), process_(process) {}
+
+  /// Takes the plan that the learner has just proposed.
+  void divide(Learner& learner);
+  /// What is left of it for the node, unless ask() gets to it first.
+  [[nodiscard]] const Plan& rest() const { return rest_; }
+  /// Once the copies that are to be fetched again have been given up.
+  void ask();
+  /// For pages that another of the node's ranks has asked for, and that this one has loaded before. It may
+  /// not plan them, if it has always found them here.
+  void follow(const Importer& other, Learner& learner);
+  /// Returns what the import was to bring next.
+  [[nodiscard]] Plan take_back(const Imports::Import& import, Learner& learner);
+
+ private:
+  struct Candidate {
+    PageRun run;
+    Gate when;
+    Lesson lesson;
+  };
+
+  /// Calls `visit(part, import)` for each part of the run. The import is null where there is none.
+  template <class Visit>
+  void split(PageRun run, Visit visit);
+  void propose(const Plan::Fetch& fetch, Learner& learner);
+
+  Context& context_;
+  Imports& imports_;
+  ImportRests& rests_;
+  ProcessId process_;
+  Plan rest_;
+  std::vector<Plan::Fetch> entrusted_;
+  std::vector<Candidate> candidates_;
+  std::uint64_t own_beat_ = 0;  ///< The process's name for the beat of those.
+  std::uint64_t expires_at_ = 0;
+};
+
+}  // namespace fdsm
