@@ -133,7 +133,9 @@ Task Job::launch(Process& launcher) {
   }
   for (; membership.rank < rank_count_; ++membership.rank) {
     Process& process = cluster_.machine(membership.nodes[membership.rank]).spawn();
-    process.start_thread(run(ranks_.emplace_back(Rank{process, membership})));
+    Rank& rank = ranks_.emplace_back(Rank{process, membership});
+    give_lanes(rank, ranks_.size() - 1);
+    process.start_thread(run(rank));
   }
 }
 
@@ -280,6 +282,30 @@ Task Job::add_fluxes(Rank& rank, std::uint64_t step) {
   co_await expect(rank, sum(), step * rank_count_);
 }
 
+void Job::give_lanes(Rank& rank, std::size_t index) {
+  const auto send = [this](const LaneAddress& to, const LaneNote& note) {
+    if (random_.percent(notes_lost_percent_)) return;
+    Rank& other = ranks_.at(to.name - 1);
+    other.process.later(random_.scaled(random_.percent(2) ? 20ms : 100us),
+                        [&other, note] { other.lanes->hear(note); });
+  };
+  rank.process.desk = std::make_unique<Desk>();
+  rank.lanes = std::make_unique<LaneMeetings>(
+      *rank.process.desk,
+      LaneMeetings::Post{[index] { return LaneAddress{index + 1}; }, [](const LaneAddress&) {}, send},
+      cluster_.settings().meetings_a_lap);
+}
+
+Task Job::meet_on_lanes(Rank& rank, const call::Barrier& call, Board::Number number, bool quiet) {
+  LaneMeetings& lanes = *rank.lanes;
+  quiet ? lanes.arrive(number, call, world_.now()) : lanes.stay_away(number);
+  while (lanes.look() == Board::Verdict::waits) {
+    co_await rank.process.sleep(random_.scaled(300us));
+    if (random_.below(32 * rank_count_) == 0) lanes.give_up();
+  }
+  world_.count(lanes.look() == Board::Verdict::passed ? "meetings on lanes" : "meetings that left the lanes");
+}
+
 Task Job::meet(Rank& rank, call::Barrier call) {
   bool for_node = false;
   bool passed = false;
@@ -291,8 +317,12 @@ Task Job::meet(Rank& rank, call::Barrier call) {
   } else {
     rank.pass.hand_in();
     if (rank.membership.rank == 0) call.ticket = {rank.membership.attempt, ++rank.tickets_made};
+    rank.lanes->hand_in(call, rank.membership.rank);
+    rank.combined = {};
     co_await insist(rank, call);
-    rank.pass.renew(rank.ticket);
+    const std::uint64_t serial = rank.lanes->renew(rank.combined);
+    rank.on_lanes = serial != 0;
+    rank.pass.renew(rank.on_lanes ? BoardTicket{.serial = serial} : rank.combined.ticket);
   }
   co_await rank.direct->leave();
 }
@@ -302,7 +332,12 @@ Task Job::meet_on_board(Rank& rank, const call::Barrier& call, bool for_node, bo
   const std::uint32_t self = rank.membership.rank;
   rank.stirs += random_.below(16 * rank_count_) == 0 ? 1 : 0;
   const auto [number, quiet] = rank.pass.enter(call.purpose, call.site, rank.stirs);
-  if (number) {
+  rank.lanes->enter(call, quiet && !for_node);
+  if (number && rank.on_lanes) {
+    co_await meet_on_lanes(rank, call, *number, quiet && !for_node);
+    passed = rank.lanes->look() == Board::Verdict::passed;
+    if (passed) rank.values = rank.lanes->take_values();
+  } else if (number) {
     Board board{
         boards_.try_emplace(rank.membership.attempt, rank_count_ * Board::places_a_rank).first->second};
     quiet && !for_node ? board.arrive(*number, self, call.purpose, call.values) : board.bar(*number, self);

@@ -2,7 +2,7 @@
 // failure. Every value that a rank loads is compared with a serial run.
 #pragma once
 
-#include "collective/board.h"
+#include "collective/lane_meetings.h"
 #include "programs/interior.h"
 #include "programs/job_record.h"
 #include "programs/workload.h"
@@ -30,15 +30,16 @@ class Job final : public Workload {
     std::uint64_t offers = 0;              ///< Its calls of fdsm_step.
     std::optional<std::uint64_t> saves{};  ///< The step of the checkpoint that it is in.
     BoardPass pass{};
-    BoardTicket ticket{};  ///< From its last call.
+    std::unique_ptr<LaneMeetings> lanes{};
+    bool on_lanes = false;  ///< Its pass is for those, and not for the board.
+    Combined combined{};    ///< From its last call.
     std::uint64_t tickets_made = 0;
     std::uint64_t stirs = 0;
     std::unique_ptr<FakeDirect> direct{};
 
     void take(const Answer& answer) {
       result = answer.value;
-      if (const auto* combined = std::get_if<Combined>(&answer.report))
-        values = combined->values, ticket = combined->ticket;
+      if (const auto* report = std::get_if<Combined>(&answer.report)) values = (combined = *report).values;
     }
   };
 
@@ -56,6 +57,8 @@ class Job final : public Workload {
   Task meet(Rank& rank, call::Barrier call);
   Task meet_on_board(Rank& rank, const call::Barrier& call, bool for_node, bool& passed);
   Task stray(Rank& rank);
+  void give_lanes(Rank& rank, std::size_t index);
+  Task meet_on_lanes(Rank& rank, const call::Barrier& call, Board::Number number, bool quiet);
   Task add_up(Rank& rank, std::uint64_t step);
   Task meet_neighbours(Rank& rank, std::uint64_t phase);
   Task checkpoint(Rank& rank, std::uint64_t step);
@@ -106,7 +109,8 @@ class Job final : public Workload {
   std::set<std::uint32_t> stopped_;  ///< Their last attempts.
   /// By attempt and offer: whether it was due for the first rank that made it.
   std::map<std::pair<std::uint32_t, std::uint64_t>, bool> was_due_;
-  std::uint64_t sums_a_step_ = random_.one_of({0, 1, 4, 24});
+  std::uint64_t sums_a_step_ = random_.one_of({0, 1, 4, 24, 48});
+  std::uint64_t notes_lost_percent_ = random_.one_of({0, 1, 10});
   std::uint64_t saved_step_ = 0;  ///< The last that a rank was told is saved.
   /// The serial run: every cell after each subcycle.
   std::vector<std::vector<std::uint64_t>> serial_;

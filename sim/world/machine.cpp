@@ -187,6 +187,15 @@ void Machine::fence(ProcessId process, std::string_view reason) {
   processes_.at(raw(process) - 1).fence(reason);
 }
 
+std::vector<Desk*> Machine::desks(std::uint32_t attempt, std::uint32_t rank) {
+  std::vector<Desk*> all;
+  for (Process& process : processes_) {
+    if (process.desk && process.attempt_and_rank == std::pair{attempt, rank})
+      all.push_back(process.desk.get());
+  }
+  return all;
+}
+
 void Machine::note(Severity /*severity*/, std::string text) { trace("notes: {}", text); }
 
 }  // namespace fdsm::sim

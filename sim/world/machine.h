@@ -85,6 +85,7 @@ class Machine final : private Network, private Programs {
   std::uint64_t exchange_credits(ProcessId process, std::uint64_t credits) override {
     return std::exchange(processes_.at(raw(process) - 1).credits, credits);
   }
+  std::vector<Desk*> desks(std::uint32_t attempt, std::uint32_t rank) override;
   void note(Severity severity, std::string text) override;
 
   void run_within(Duration delay);

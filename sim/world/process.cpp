@@ -26,6 +26,7 @@ void Process::map() {
 void Process::join(Membership membership) {
   machine_.trace("process {} is rank {} of attempt {}", raw(id_), membership.rank, membership.attempt);
   rank_ = true;
+  attempt_and_rank = {membership.attempt, membership.rank};
   machine_.input().join(id_, std::move(membership));
 }
 

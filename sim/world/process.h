@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/calls.h"
+#include "core/desk.h"
 #include "core/roster.h"
 #include "core/task.h"
 #include "world/eventual.h"
@@ -82,6 +83,8 @@ class Process {
   std::uint64_t credits = 0;
   LateCalls late_openings;
   LateCalls late_mappings;
+  std::pair<std::uint32_t, std::uint32_t> attempt_and_rank;
+  std::unique_ptr<Desk> desk;  ///< If it may meet on lanes.
   /// Names the stores that it was fenced for.
   std::optional<Time> lost_stores;
   /// Its program checks for itself that a call was rightly refused.

@@ -208,6 +208,7 @@ Fate Processes::check_stores(Pending& pending) {
 
 bool Processes::advance() {
   answered_own_ = false;
+  follow_roll_call();
   checkpoints_.advance();
   follow_era();
   hold_back_the_absent();

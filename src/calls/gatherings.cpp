@@ -9,13 +9,38 @@ void Processes::reach_barrier(CallId id, ProcessId caller, call::Barrier barrier
   if (process.attempt == 0)
     return finish(id, answer_to(0, tally_of(0, barrier.purpose, std::move(barrier.values))));
   if (!meetings_.share_memory()) barrier.ticket = {};
-  if (auto refused =
-          attendance_.enter(process.rank, barrier.purpose, std::move(barrier.values), barrier.ticket))
+  if (meetings_.share_memory() || !context_.settings.tuning.rank_sockets) barrier.lanes = {};
+  if (barrier.lanes.ticket.step != LaneTicket::Step::none)
+    barrier.lanes.ticket.serial = meetings_.reached() + 1;
+  if (auto open = roll_call_.take_over(process.rank)) {
+    // From here on it is as a call that has timed out, and this one must be its repeat.
+    open->call.site = barrier.site;
+    attendees_[process.rank] = caller;
+    if (!attendance_.enter(process.rank, std::move(open->call), open->number))
+      attendance_.step_out(process.rank);
+  }
+  const bool beats = !Checkpoints::concerns(barrier.purpose);
+  const std::uint32_t site = barrier.site;
+  if (auto refused = attendance_.enter(process.rank, std::move(barrier)))
     return finish(id, std::move(*refused));
   attendees_[process.rank] = caller;
   blocked_.push_back(id);
-  if (attendance_.early(process.rank) && !Checkpoints::concerns(barrier.purpose))
-    exchange_.reach_barrier(caller, meetings_.reached() + 1, barrier.site);
+  if (attendance_.counted_early(process.rank) && beats)
+    exchange_.reach_barrier(caller, meetings_.reached() + 1, site);
+  go_to_meeting();
+}
+
+void Processes::follow_roll_call() {
+  roll_call_.advance();
+  if (!attendance_.any_undecided() || roll_call_.under_way()) return;
+  attendance_.decide([&](std::uint64_t number) { return roll_call_.whole(number); },
+                     [&](std::uint32_t rank, std::uint32_t site) {
+                       exchange_.reach_barrier(attendees_[rank], meetings_.reached() + 1, site);
+                     });
+  go_to_meeting();
+}
+
+void Processes::go_to_meeting() {
   std::optional<Tally> ours = attendance_.take_tally();
   if (!ours) return;
   exchange_.all_at_barrier();
@@ -145,12 +170,17 @@ bool Processes::advised_to_stay(ProcessId id, Process& process) {
 }
 
 std::optional<Answer> Processes::leave(ProcessId id, Process& process) {
+  if (const Tally* whole = attendance_.passed_already(process.rank)) {
+    ++context_.counters.meetings_recovered;
+    return attendance_.leave(process.rank, *whole);
+  }
   const Tally* whole = attendance_.early(process.rank) ? nullptr : meetings_.passed();
   if (whole == nullptr || (in_checkpoint_ ? checkpoints_.answer() == nullptr
                                           : exchange_.holds(id) || advised_to_stay(id, process)))
     return std::nullopt;
   Answer answer = attendance_.leave(process.rank, *whole);
   if (in_checkpoint_ && whole->agreed()) return *checkpoints_.answer();
+  roll_call_.issue(process.rank, *whole, answer);
   return answer;
 }
 

@@ -17,7 +17,7 @@
 #include "checkpoint/recollection.h"
 #include "coherence/coherence.h"
 #include "collective/attendance.h"
-#include "collective/meetings.h"
+#include "collective/roll_call.h"
 #include "exchange/exchange.h"
 
 namespace fdsm {
@@ -26,14 +26,16 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
  public:
   /// The parts are only remembered here, so they may be built later.
   Processes(Context& context, Coherence& coherence, Exchange& exchange, Advisor& advisor, Locks& locks,
-            Meetings& meetings, Inquiries& inquiries, Stocktaking& stocktaking, Checkpoints& checkpoints,
-            Recollection& recollection, Flushes& flushes, Tenancies& tenancies, Urges& urges)
+            Meetings& meetings, RollCall& roll_call, Inquiries& inquiries, Stocktaking& stocktaking,
+            Checkpoints& checkpoints, Recollection& recollection, Flushes& flushes, Tenancies& tenancies,
+            Urges& urges)
       : context_(context),
         coherence_(coherence),
         exchange_(exchange),
         advisor_(advisor),
         locks_(locks),
         meetings_(meetings),
+        roll_call_(roll_call),
         inquiries_(inquiries),
         stocktaking_(stocktaking),
         checkpoints_(checkpoints),
@@ -158,6 +160,9 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
 
   // gatherings.cpp
   void reach_barrier(CallId id, ProcessId caller, call::Barrier barrier);
+  void follow_roll_call();
+  /// Once all this node's ranks have entered.
+  void go_to_meeting();
   void reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint made);
   void reach_step(CallId id, ProcessId caller);
   /// For a rank that has entered a collective call, once it may go on.
@@ -206,6 +211,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   Advisor& advisor_;
   Locks& locks_;
   Meetings& meetings_;
+  RollCall& roll_call_;
   Inquiries& inquiries_;
   Stocktaking& stocktaking_;
   Checkpoints& checkpoints_;

@@ -8,6 +8,7 @@
 #include "core/types.h"
 #include "system/fd.h"
 #include "system/result.h"
+#include "system/tcp_socket.h"
 
 namespace fdsm {
 
@@ -30,6 +31,12 @@ struct Surroundings {
   }
 };
 
+/// How a rank may reach others without the nodes.
+struct Neighbourhood {
+  std::uint64_t machine = 0;  ///< Ranks that have the same share memory, unless it is zero.
+  HostAddress host{};         ///< Where it listens for the rest. All zeros if it is not to.
+};
+
 struct Welcome {
   static constexpr std::uint64_t expected_magic = 0x6664736d'70726f67;
   /// Of everything in this folder. The library and the node must agree on it.
@@ -48,6 +55,7 @@ struct Welcome {
   ClusterName cluster{};
   Surroundings surroundings{};
   std::uint64_t node_start = 0;  ///< Tells this start of this node from all others on the machine.
+  Neighbourhood neighbourhood{};
 };
 
 /// The one byte of a program's message, which says what files come with it.

@@ -43,6 +43,7 @@ struct Attachment : fdsm_handle {
   }
 
   std::unique_ptr<NodeLink> link;
+  mutable RankLanes lanes{*link};
   std::unique_ptr<Place> place;
   std::atomic<std::uint32_t> timeout_ms{0};
   std::mutex mapping_mutex;
@@ -50,7 +51,7 @@ struct Attachment : fdsm_handle {
   OpenTiles tiles;
   Preparations preparations;
   Steps steps;
-  Huddle huddle{*link};
+  Huddle huddle{*link, lanes};
   Views own_views{*link};
   /// In a child of fork, those of the mapping that it was born with.
   Views& views = inheritance::handle() != nullptr ? inheritance::handle()->views : own_views;
@@ -67,7 +68,7 @@ struct Attachment : fdsm_handle {
   [[nodiscard]] Direct::Turn direct() const {
     const Mapping* const mapped = link->usable() && link->channel().mapped ? Mapping::current() : nullptr;
     const bool own = mapped != nullptr && &mapped->link() == link.get() && link->is_rank();
-    return Direct::Turn{own ? &mapped->direct() : nullptr};
+    return Direct::Turn{lanes, own ? &mapped->direct() : nullptr};
   }
   [[nodiscard]] Answer meet(call::Barrier call) {
     return huddle.meet(std::move(call), direct(), static_cast<std::uint32_t>(place->rank),

@@ -1,18 +1,13 @@
 #include "client/direct.h"
 
-#include <immintrin.h>
-#include <sched.h>
-
 #include "client/caller.h"
-#include "client/ring_lanes.h"
+#include "client/lull.h"
 
 namespace fdsm {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// Others may need the core: its node, or more ranks than there are cores.
-constexpr Duration lane_spin = 2us;
 constexpr Duration lane_poll = 1ms;
 /// Nothing wakes it for news from its node, or for the store of another rank there.
 constexpr Duration lane_nap = 200us;
@@ -23,16 +18,12 @@ constexpr Duration patience_for_each_page = 10us;
 
 void run_through(const Task& task) { task.handle().resume(); }
 
-std::unique_ptr<Lanes> make_lanes(NodeLink& link) {
-  return link.channel().roster.one_machine ? RingLanes::create() : nullptr;
-}
-
 }  // namespace
 
-void Direct::connect() {
+void Direct::connect(RankLanes& lanes) {
   if (tried_to_connect_ || !link_.channel().roster.invited) return;
   tried_to_connect_ = true;
-  if (link_.channel().unmaps.wanted && pages_.open()) lanes_ = make_lanes(link_);
+  if (link_.channel().unmaps.wanted && pages_.open() && lanes.start()) lanes_ = &lanes;
   if (lanes_) executor_.connect(*lanes_);
 }
 
@@ -48,7 +39,6 @@ void Direct::pump() {
 }
 
 bool Direct::arrive(std::uint32_t site) {
-  connect();
   if (!std::exchange(at_barrier_, true)) executor_.barrier(site);
   if (busy()) give();
   return executor_.calls_node({.wait = {.site = site}});
@@ -72,11 +62,7 @@ bool Direct::pump_until(Duration patience, Done done) {
   Duration waited{};
   bool over = false;
   for (; !over && waited < patience; waited = boot_time() - began) {
-    if (waited < lane_spin) {
-      _mm_pause();
-    } else {
-      waited < lane_poll ? void(::sched_yield()) : lanes_->sleep(lane_nap);
-    }
+    if (!lull(waited, lane_poll)) lanes_->sleep(lane_nap);
     pump();
     over = done();
   }
@@ -96,7 +82,6 @@ void Direct::leave() {
 }
 
 bool Direct::wait(call::Wait wait) {
-  connect();
   const bool first = executor_.begins_round(wait.value);
   executor_.wait(wait);
   if (!busy()) return false;

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "client/own_page_table.h"
+#include "client/rank_lanes.h"
 #include "direct/rank_executor.h"
 
 namespace fdsm {
@@ -15,17 +16,22 @@ class Direct {
   /// One thread's use of it. Another thread, or a signal handler, finds it taken and calls the node.
   class Turn {
    public:
-    explicit Turn(Direct* direct)
-        : direct_(direct != nullptr && !direct->taken_.exchange(true) ? direct : nullptr) {}
+    /// `direct` may be null, and then it has only the lanes.
+    Turn(RankLanes& lanes, Direct* direct)
+        : lanes_(lanes.take() ? &lanes : nullptr), direct_(has_lanes() ? direct : nullptr) {
+      if (direct_ != nullptr) direct_->connect(lanes);
+    }
     Turn(const Turn&) = delete;
     Turn& operator=(const Turn&) = delete;
     ~Turn() {
-      if (direct_ != nullptr) direct_->taken_.store(false, std::memory_order_release);
+      if (has_lanes()) lanes_->give_back();
     }
+    [[nodiscard]] bool has_lanes() const { return lanes_ != nullptr; }
     explicit operator bool() const { return direct_ != nullptr; }
     Direct* operator->() const { return direct_; }
 
    private:
+    RankLanes* lanes_;
     Direct* direct_;
   };
 
@@ -48,7 +54,7 @@ class Direct {
   [[nodiscard]] bool wait(call::Wait wait);
 
  private:
-  void connect();
+  void connect(RankLanes& lanes);
   void give();
   void log(const Roster::Beat& beat);
   void call_node();
@@ -57,9 +63,8 @@ class Direct {
   [[nodiscard]] bool pump_until(Duration patience, Done done);
 
   NodeLink& link_;
-  std::atomic<bool> taken_{false};
   OwnPageTable pages_;
-  std::unique_ptr<Lanes> lanes_;
+  RankLanes* lanes_ = nullptr;  ///< Once it is connected.
   RankExecutor executor_{link_.channel().roster, pages_};
   bool tried_to_connect_ = false;
   bool given_ = false;

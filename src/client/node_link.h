@@ -40,6 +40,7 @@ class NodeLink final : public Connection {
   [[nodiscard]] ClusterName cluster_name() const { return welcome_.cluster; }
   [[nodiscard]] Surroundings surroundings() const { return welcome_.surroundings; }
   [[nodiscard]] std::uint64_t node_start() const { return welcome_.node_start; }
+  [[nodiscard]] const Neighbourhood& neighbourhood() const { return welcome_.neighbourhood; }
   /// Zero in another PID namespace.
   [[nodiscard]] pid_t node_pid() const;
   [[nodiscard]] Role role() const { return role_; }

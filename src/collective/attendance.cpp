@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "collective/tally.h"
+#include "core/desk.h"
 
 namespace fdsm {
 
@@ -16,8 +17,8 @@ void Attendance::begin(const Membership& membership, NodeId self) {
   }
 }
 
-std::optional<Answer> Attendance::enter(std::uint32_t rank, const Purpose& purpose,
-                                        std::vector<std::byte> values, BoardTicket ticket) {
+std::optional<Answer> Attendance::enter(std::uint32_t rank, call::Barrier call, std::uint64_t on_lanes) {
+  const Purpose& purpose = call.purpose;
   const auto found = seats_.find(rank);
   if (found == seats_.end()) return refusal(fmt::format("rank {} does not belong on this node", rank));
   Seat& seat = found->second;
@@ -31,17 +32,40 @@ std::optional<Answer> Attendance::enter(std::uint32_t rank, const Purpose& purpo
     return std::nullopt;
   }
   if (seat.purpose && seat.purpose != purpose) return refusal(call_again(*seat.purpose));
-  const bool brings = purpose.kind != Purpose::Kind::broadcast || purpose.root == rank;
-  if (values.size() != (brings ? purpose.bytes : 0)) return refusal("the values have the wrong length");
+  if (call.values.size() != bytes_from(rank, purpose)) return refusal("the values have the wrong length");
   seat.calling = true;
   if (std::exchange(seat.purpose, purpose)) return std::nullopt;
 
   seat.early = true;
-  ++present_;
-  Tally own = tally_of(rank, purpose, std::move(values));
-  own.ticket = ticket;
-  tally_ ? merge(*tally_, std::move(own), ranks_) : void(tally_ = std::move(own));
+  Tally own = tally_of(rank, purpose, std::move(call.values));
+  own.ticket = call.ticket;
+  own.lanes = call.lanes.ticket;
+  if (!call.lanes.address.empty() && purpose.bytes <= Desk::most_bytes && ranks_ <= Seating::most_ranks)
+    own.addresses = {{rank, call.lanes.address.front()}};
+  on_lanes != 0 ? undecided_.push_back({on_lanes, call.site, std::move(own)}) : count(std::move(own));
   return std::nullopt;
+}
+
+void Attendance::decide(const std::function<const Tally*(std::uint64_t)>& whole,
+                        const std::function<void(std::uint32_t, std::uint32_t)>& counted) {
+  for (auto& [number, site, own] : std::exchange(undecided_, {})) {
+    if (const Tally* passed = whole(number)) {
+      seats_.at(own.first.rank).passed_already = *passed;
+    } else {
+      counted(own.first.rank, site);
+      count(std::move(own));
+    }
+  }
+}
+
+const Tally* Attendance::passed_already(std::uint32_t rank) const {
+  const std::optional<Tally>& whole = seats_.at(rank).passed_already;
+  return whole ? &*whole : nullptr;
+}
+
+void Attendance::count(Tally own) {
+  ++present_;
+  tally_ ? merge(*tally_, std::move(own), ranks_) : void(tally_ = std::move(own));
 }
 
 std::optional<Tally> Attendance::take_tally() {
@@ -56,6 +80,11 @@ bool Attendance::early(std::uint32_t rank) const {
   return seat != seats_.end() && seat->second.early;
 }
 
+bool Attendance::counted_early(std::uint32_t rank) const {
+  return early(rank) && passed_already(rank) == nullptr &&
+         std::ranges::count(undecided_, rank, [](const Undecided& one) { return one.own.first.rank; }) == 0;
+}
+
 std::optional<Purpose> Attendance::purpose_of(std::uint32_t rank) const {
   const auto seat = seats_.find(rank);
   return seat != seats_.end() ? seat->second.purpose : std::nullopt;
@@ -66,8 +95,9 @@ void Attendance::step_out(std::uint32_t rank) {
 }
 
 Answer Attendance::leave(std::uint32_t rank, const Tally& whole) {
+  Answer answer = answer_to(rank, whole);
   seats_.at(rank) = {};
-  return answer_to(rank, whole);
+  return answer;
 }
 
 Answer answer_to(std::uint32_t rank, const Tally& whole) {

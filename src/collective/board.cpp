@@ -1,7 +1,5 @@
 #include "collective/board.h"
 
-#include <xmmintrin.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -10,8 +8,7 @@
 namespace fdsm {
 namespace {
 
-/// A number is a ticket's serial, and then a count of its uses.
-constexpr int use_bits = 20;
+constexpr int use_bits = Desk::use_bits;
 /// So many meetings on the board save more than it can cost the node to have missed one that mattered.
 constexpr std::uint64_t paying_run = 1024;
 /// Work after so many quiet meetings at a site belongs to what follows their loop.
@@ -73,14 +70,12 @@ std::span<const std::byte> Board::combine(Number number, const Purpose& purpose,
   const auto partial = [&](std::uint32_t rank) { return std::span{room}.subspan(rank * bytes, bytes); };
   for (std::uint32_t rank = 0; rank < ranks(); ++rank)
     std::ranges::copy(brought(rank), partial(rank).begin());
-  // As a node merges tallies: in that order, and without the program's rounding, flushing to zero or traps.
-  const unsigned programs_mode = _mm_getcsr();
-  _mm_setcsr(_MM_MASK_MASK | (programs_mode & _MM_EXCEPT_MASK));
+  // In the order in which a node merges tallies.
+  const DefaultArithmetic as_a_node_adds;
   for (std::uint32_t width = 1; width < ranks(); width *= 2) {
     for (std::uint32_t left = 0; left + width < ranks(); left += 2 * width)
       reduce(purpose.element, purpose.reduction, partial(left), partial(left + width));
   }
-  _mm_setcsr(programs_mode);
   return partial(0);
 }
 
@@ -100,7 +95,7 @@ BoardPass::Entry BoardPass::enter(const Purpose& purpose, std::uint32_t site, st
   }
   const bool ends_loop = logged && last.quiet_times >= last.needed + shortest_quiet_loop;
   last.quiet_times = stirred ? (ends_loop ? last.needed : 0) : last.quiet_times + 1;
-  last_site_ = (std::uint64_t{site} + 8 * std::uint64_t{purpose.bytes} + raw(purpose.kind)) % sites_.size();
+  last_site_ = site_of(purpose, site) % sites_.size();
 
   const Site& here = sites_.at(last_site_);
   Entry entry{.quiet = !stirred && here.quiet_times >= here.needed && purpose.bytes <= Board::most_bytes};

@@ -8,13 +8,14 @@
 #include <span>
 
 #include "core/calls.h"
+#include "core/desk.h"
 
 namespace fdsm {
 
 /// No call waits, and a rank may stop or die anywhere in one.
 class Board {
  public:
-  static constexpr std::size_t most_bytes = 2048;
+  static constexpr std::size_t most_bytes = Desk::most_bytes;
 
   /// Later meetings have higher numbers, and those that follow each other here differ in the lowest bit.
   enum class Number : std::uint64_t {};
@@ -50,6 +51,11 @@ class Board {
 
   std::span<Place> places_;
 };
+
+/// Tells apart the calls that are made from one place, as through a binding.
+[[nodiscard]] inline std::uint64_t site_of(const Purpose& purpose, std::uint32_t site) {
+  return std::uint64_t{site} + 8 * std::uint64_t{purpose.bytes} + raw(purpose.kind);
+}
 
 /// When one process of a rank uses the board. Its node hears nothing of such a meeting, so that is only where
 /// the node has lately had nothing to do, either before the meeting or after it.

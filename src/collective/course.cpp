@@ -1,6 +1,7 @@
 #include "collective/course.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fdsm {
 namespace {
@@ -104,8 +105,44 @@ std::vector<Shape> shapes_for(std::vector<Attendee> attendees) {
     const auto shape = static_cast<Shape>(rounds_for(heads, radix));
     if (std::ranges::count(shapes, shape) == 0) shapes.push_back(shape);
   }
-  shapes.insert(heads <= widest_round ? shapes.end() : shapes.begin(), tree_shape);
+  // On one machine a hop takes no longer than a packet's handling, so rounds must first show a gain.
+  shapes.insert(heads <= widest_round && (!local || heads == 2) ? shapes.end() : shapes.begin(), tree_shape);
   return shapes;
+}
+
+std::vector<std::pair<Shape, Course>> lane_courses(std::uint32_t rank,
+                                                   std::span<const std::uint32_t> machines) {
+  const auto self = static_cast<NodeId>(rank);
+  std::vector<Attendee> heads;
+  for (const std::uint32_t machine : machines) heads.push_back({static_cast<NodeId>(heads.size()), machine});
+  const bool local = share_a_machine(heads);
+  Course within;
+  for (std::size_t before = 0; !local && std::exchange(before, heads.size()) != heads.size();)
+    gather(within, self, heads, widest_group, true);
+  std::ranges::reverse(within.children);
+  if (within.parent) within.rounds.push_back({.targets = {*within.parent}});
+
+  std::vector<std::pair<Shape, Course>> courses;
+  for (const std::size_t radix : local ? std::array<std::size_t, 3>{2, 4, widest_group}
+                                       : std::array<std::size_t, 3>{5, widest_group, 2}) {
+    const std::size_t rounds = rounds_for(heads.size(), radix);
+    const auto shape = static_cast<Shape>(rounds);
+    if (std::ranges::count(courses, shape, [](const auto& entry) { return entry.first; }) != 0) continue;
+    Course& course = courses.emplace_back(shape, within).second;
+    if (const auto own = std::ranges::find(heads, self, &Attendee::node); own != heads.end())
+      add_rounds(course, heads, static_cast<std::size_t>(own - heads.begin()), rounds);
+  }
+  return courses;
+}
+
+std::vector<NodeId> partners_in(const Course& course) {
+  std::vector<NodeId> all = course.children;
+  for (const Course::Round& round : course.rounds) {
+    all.insert(all.end(), round.targets.begin(), round.targets.end());
+    std::ranges::copy_if(round.sources, std::back_inserter(all),
+                         [&](NodeId source) { return std::ranges::count(round.targets, source) == 0; });
+  }
+  return all;
 }
 
 }  // namespace fdsm

@@ -14,17 +14,18 @@ void Meetings::begin(const Membership& membership) {
   std::ranges::sort(nodes);
   nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
   attendees_.clear();
-  // Nodes may disagree about hosts that were added later, and different courses could leave a rank out.
-  for (const NodeId node : nodes) {
-    attendees_.push_back({node, raw(node) < context_.settings.founders ? context_.host(node).machine
-                                                                       : ~std::uint32_t{raw(node)}});
-  }
+  for (const NodeId node : nodes) attendees_.push_back({node, machine_of(node)});
   courses_ = {{tree_shape, course_of(context_.self.node, attendees_, tree_shape)}};
   const bool leads = membership.nodes.front() == context_.self.node;
   trials_ = leads ? ShapeTrials{shapes_for(attendees_), nodes.size()} : ShapeTrials{};
   share_memory_ = context_.settings.tuning.shared_memory &&
                   std::ranges::all_of(nodes, [&](NodeId node) { return context_.same_machine(node); });
   wary_ = false;
+}
+
+// Nodes may disagree about hosts that were added later, and different courses could leave a rank out.
+std::uint32_t Meetings::machine_of(NodeId node) const {
+  return raw(node) < context_.settings.founders ? context_.host(node).machine : ~std::uint32_t{raw(node)};
 }
 
 const Course& Meetings::course(Shape shape) {
@@ -50,7 +51,10 @@ void Meetings::meet(Tally ours, Lane lane) {
   series.course = &course(series.whole.next_shape);
   series.told.clear();
   series.ours = std::move(ours);
-  if (lane == Lane::calls) series.ours.next_shape = trials_.next(context_);
+  if (lane == Lane::calls)
+    series.ours.next_shape = trials_.next(context_.now, context_.settings.meetings_a_lap, context_.random);
+  if (series.ours.first.rank == 0 && series.ours.next_shape != series.whole.next_shape)
+    ++context_.counters.meetings_reshaped;
   advance(series);
 }
 

@@ -33,6 +33,9 @@ class Meetings {
   /// Lane::calls, which alone changes its shape.
   [[nodiscard]] bool others_have_come(Lane lane) const;
 
+  [[nodiscard]] const Course& tree() const { return courses_.at(tree_shape); }
+  /// Every node gives the same.
+  [[nodiscard]] std::uint32_t machine_of(NodeId node) const;
   /// The ranks may meet on a Board.
   [[nodiscard]] bool share_memory() const { return share_memory_; }
 
@@ -89,7 +92,8 @@ class Meetings {
   bool wary_ = false;  ///< It has greeted its partners, and waits to be greeted.
   /// The latest attempt in which each node was heard from, and the start of it that spoke first in that.
   boost::container::flat_map<NodeId, std::pair<std::uint32_t, Peer>> partners_;
-  std::array<Series, 3> series_{Series{Lane::calls}, Series{Lane::background}, Series{Lane::pacing}};
+  std::array<Series, 4> series_{Series{Lane::calls}, Series{Lane::background}, Series{Lane::pacing},
+                                Series{Lane::roll_calls}};
 };
 
 }  // namespace fdsm

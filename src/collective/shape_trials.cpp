@@ -1,5 +1,7 @@
 #include "collective/shape_trials.h"
 
+#include <algorithm>
+
 namespace fdsm {
 namespace {
 
@@ -12,22 +14,21 @@ constexpr Duration longest_period = std::chrono::milliseconds{50};
 
 }  // namespace
 
-ShapeTrials::ShapeTrials(std::vector<Shape> shapes, std::size_t nodes)
-    : shapes_(std::move(shapes)), laps_of_rest_(4 + nodes / 4) {}
+ShapeTrials::ShapeTrials(std::vector<Shape> shapes, std::size_t nodes, Shape first)
+    : shapes_(std::move(shapes)), laps_of_rest_(4 + nodes / 4), shape_(first) {}
 
-Shape ShapeTrials::next(Context& context) {
-  const std::uint64_t lap = context.settings.meetings_a_lap;
+Shape ShapeTrials::next(Time now, std::uint64_t lap, std::mt19937_64& random) {
   // The first may have to dial, and still shows the lap before.
   const std::uint64_t untimed = (lap + 3) / 4;
   if (shapes_.size() == 1) return shapes_.front();
-  if (++meetings_in_lap_ == untimed) timed_from_ = context.now;
+  if (++meetings_in_lap_ == untimed) timed_from_ = now;
   if (meetings_in_lap_ == lap)
-    end_lap(context, (context.now - timed_from_) /
-                         std::max<std::int64_t>(static_cast<std::int64_t>(lap - untimed), 1));
+    end_lap((now - timed_from_) / std::max<std::int64_t>(static_cast<std::int64_t>(lap - untimed), 1),
+            random);
   return shape_;
 }
 
-void ShapeTrials::end_lap(Context& context, Duration period) {
+void ShapeTrials::end_lap(Duration period, std::mt19937_64& random) {
   meetings_in_lap_ = 0;
   auto& [best, challenger] = periods_;
   if (laps_of_rest_ > 0) {
@@ -42,9 +43,8 @@ void ShapeTrials::end_lap(Context& context, Duration period) {
     if (lead_ == lead_to_win || lead_ == lead_to_lose) end_trial(lead_ > 0);
   }
   // In a fixed order, one of the two could always get the same part of the program's step.
-  const bool challenges = laps_of_rest_ == 0 && !challenger && (best || context.random() % 2 == 0);
-  const Shape before = std::exchange(shape_, shapes_[challenges ? challenger_ : 0]);
-  if (shape_ != before) ++context.counters.meetings_reshaped;
+  const bool challenges = laps_of_rest_ == 0 && !challenger && (best || random() % 2 == 0);
+  shape_ = shapes_[challenges ? challenger_ : 0];
 }
 
 void ShapeTrials::end_trial(bool won) {

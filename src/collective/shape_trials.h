@@ -2,22 +2,26 @@
 // round trip, on what a packet costs, and on which packets would go anyway: see journal/meeting-rounds.md.
 #pragma once
 
-#include "core/context.h"
+#include <optional>
+#include <random>
+
+#include "core/purpose.h"
 
 namespace fdsm {
 
-/// Only one node of a job holds trials, and the others follow it.
+/// Only one node or rank of a job holds trials, and the others follow it.
 class ShapeTrials {
  public:
   ShapeTrials() = default;
   /// With the likeliest first. A large job holds the first trial later, as each takes many connections.
-  ShapeTrials(std::vector<Shape> shapes, std::size_t nodes);
+  ShapeTrials(std::vector<Shape> shapes, std::size_t nodes, Shape first = tree_shape);
 
-  /// On coming to a meeting: the shape of the one after it.
-  [[nodiscard]] Shape next(Context& context);
+  /// On coming to a meeting: the shape of the one after it. A shape is timed over `lap` meetings.
+  [[nodiscard]] Shape next(Time now, std::uint64_t lap, std::mt19937_64& random);
+  [[nodiscard]] Shape best() const { return shapes_.front(); }
 
  private:
-  void end_lap(Context& context, Duration period);
+  void end_lap(Duration period, std::mt19937_64& random);
   void end_trial(bool won);
 
   std::vector<Shape> shapes_{tree_shape};  ///< The best so far is first.

@@ -31,6 +31,12 @@ struct Milestones {
   bool operator==(const Milestones&) const = default;
 };
 
+/// What a collective call says of the ranks' own lanes.
+struct LaneRequest {
+  LaneTicket ticket;
+  std::vector<LaneAddress> address;  ///< One, if it enrols.
+};
+
 /// A call reaches the node field by field, so a new one needs only its struct and a place in `Call`. One that
 /// changes nothing says `only_asks`. If some of its values are wrong, channel/encoding.cpp must refuse them.
 namespace call {
@@ -95,6 +101,7 @@ struct Barrier {
   std::vector<std::byte> values;  ///< Empty in a broadcast, except from its root.
   std::uint32_t site = 0;         ///< Where in the program it is made. Only a hint.
   BoardTicket ticket;
+  LaneRequest lanes{};
 };
 /// Takes a checkpoint, starts one, or goes back to the last and answers with its step, as the purpose says.
 /// Every rank makes the same call. A checkpoint is invalid if the process holds a program's lock. Once it is
@@ -215,10 +222,19 @@ struct Health {
   return health.shards != 0 && health.whole == health.shards && !health.lists_differ;
 }
 
+/// Empty, unless all ranks have enrolled at this meeting.
+struct Seating {
+  static constexpr std::size_t most_ranks = 16384;  ///< So that it fits in an answer.
+  std::vector<std::uint32_t> machines;              ///< By rank.
+  std::vector<RankAddress> partners;                ///< In any of lane_courses().
+};
+
 /// The values of all ranks.
 struct Combined {
   std::vector<std::byte> values;
   BoardTicket ticket;
+  LaneTicket lanes{};
+  Seating seating{};
 };
 
 /// Why a call is invalid, or can never succeed.

@@ -68,6 +68,8 @@ namespace fdsm {
   X(cuts_repeated, "Checkpoints that were cut again, since a section had just begun")              \
   X(barriers, "Barriers passed")                                                                   \
   X(board_meetings, "Those of them that ranks held among themselves, counted for each rank")       \
+  X(roll_calls, "Times that the nodes took over a meeting which ranks had begun by TCP")           \
+  X(meetings_recovered, "Such meetings that all had come to, for each rank that asked")            \
   X(meetings_reshaped, "Changes of who tells whom at a meeting, on trial or for good")             \
   X(messages_sent, "Messages to other nodes")                                                      \
   X(pages_in_runs, "Pages named by messages that came as runs")                                    \

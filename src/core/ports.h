@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "core/calls.h"
+#include "core/desk.h"
 #include "core/extent.h"
 
 namespace fdsm {
@@ -218,6 +219,10 @@ class Programs {
   /// instant. It works for one that has gone, too.
   [[nodiscard]] virtual std::uint64_t exchange_credits(ProcessId /*process*/, std::uint64_t /*credits*/) {
     return 0;
+  }
+  /// Of that rank's processes, with the furthest of those that have gone. Valid for this turn.
+  [[nodiscard]] virtual std::vector<Desk*> desks(std::uint32_t /*attempt*/, std::uint32_t /*rank*/) {
+    return {};
   }
   /// The era has a later Arrangement. Nothing that came with that news has been acted on.
   virtual void rearranged() {}

@@ -1,6 +1,7 @@
 // What a job's ranks meet for, and what they bring.
 #pragma once
 
+#include "core/lane_address.h"
 #include "core/types.h"
 
 namespace fdsm {
@@ -47,11 +48,17 @@ struct Purpose {
   bool operator==(const Purpose&) const = default;
 };
 
-/// A job has three series of meetings, and none waits for another.
+/// How many bytes of values that rank brings.
+[[nodiscard]] inline std::size_t bytes_from(std::uint32_t rank, const Purpose& purpose) {
+  return purpose.kind != Purpose::Kind::broadcast || purpose.root == rank ? purpose.bytes : 0;
+}
+
+/// A job has four series of meetings, and none waits for another.
 enum class Lane : std::uint8_t {
   calls,       ///< Those that its ranks wait in.
   background,  ///< Those that its nodes hold while the ranks go on.
   pacing,      ///< Those in which they choose the steps for checkpoints.
+  roll_calls,  ///< Those in which they decide a meeting that the ranks began among themselves.
 };
 
 /// The values of `span` ranks from `first`, combined.
@@ -72,6 +79,23 @@ struct BoardTicket {
   std::uint64_t serial = 0;  ///< Higher in each ticket for that board. Zero for none.
 };
 
+/// The same for ranks that share no memory: see LaneMeetings.
+struct LaneTicket {
+  enum class Step : std::uint8_t {
+    none,
+    enrol,  ///< Each is to bring its address to the next meeting.
+    meet,
+  };
+  Step step = Step::none;
+  Shape shape{};             ///< Of the first meeting.
+  std::uint64_t serial = 0;  ///< From rank 0's node. Higher in each ticket of the attempt.
+};
+
+struct RankAddress {
+  std::uint32_t rank = 0;
+  LaneAddress address;
+};
+
 /// What some ranks have brought to one meeting.
 struct Tally {
   struct Voice {
@@ -83,9 +107,11 @@ struct Tally {
   /// In the order of the ranks. Once all have agreed there is one, unless the meeting carries no values.
   std::vector<Partial> partials;
   bool objection = false;  ///< Of any node, to the next stage of a checkpoint.
-  // These two are as the lowest rank and its node give them.
+  std::vector<RankAddress> addresses;
+  // These three are as the lowest rank and its node give them.
   Shape next_shape{};
   BoardTicket ticket;
+  LaneTicket lanes;
 
   [[nodiscard]] bool agreed() const { return first.purpose == dissent.purpose; }
 };

@@ -85,7 +85,6 @@ struct Roster {
   std::atomic<bool> node_opens;
   std::atomic<bool> shut_out;     ///< Of some pages, so a load that the program has not made might end it.
   std::atomic<bool> invited;      ///< The node would make use of an address.
-  std::atomic<bool> one_machine;  ///< Set before that, if all the job's ranks may share memory.
   std::atomic<bool> learning;     ///< It wants meetings on the board logged.
   std::atomic<bool> needs_round;  ///< It has work to do at the next beat, if that is of this kind.
   std::atomic<bool> needs_barrier;

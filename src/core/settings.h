@@ -35,6 +35,7 @@ struct Tuning {
   bool direct = true;  ///< The ranks of a job that lends pass steady strips without their nodes.
   bool seat_writers = true;   ///< Keeps one of a checkpoint's three copies on its writer's machine.
   bool shared_memory = true;  ///< Between nodes of one address, in place of TCP.
+  bool rank_sockets = true;   ///< Ranks that share no memory connect to each other.
   bool compress = true;       ///< Batches for other machines.
   /// The least time that a contended page stays after a fault.
   Duration hold = std::chrono::microseconds{20};

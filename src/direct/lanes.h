@@ -11,9 +11,10 @@ namespace fdsm {
 
 struct LaneRecord {
   enum class Kind : std::uint8_t {
-    want,  ///< Send the pages at that beat or gate, as for msg::Pull.
-    data,  ///< Here they are. They stay as they are until `done`.
-    done,  ///< The reader has unmapped them.
+    want,     ///< Send the pages at that beat or gate, as for msg::Pull.
+    data,     ///< Here they are. They stay as they are until `done`.
+    done,     ///< The reader has unmapped them.
+    meeting,  ///< Its bytes are a LaneNote.
   };
   Kind kind = Kind::want;
   std::uint64_t serial = 0;  ///< Of the reader's import.

@@ -35,8 +35,6 @@ class RankExecutor {
   /// These two take turns, for as long as the rank is at its beat. Others wait for the first.
   Task give();
   Task take();
-  /// Gets the records that are not about pages.
-  std::function<void(const Lanes::Arrival&)> on_other;
 
   [[nodiscard]] bool imports(PageId page) { return import_of(page) != nullptr; }
   /// An import shows the word at that value or above. If not, it is asked for again, to come when the word

@@ -74,10 +74,6 @@ void RankExecutor::receive() {
       if (import != imports_.end()) note_data(*import, arrival);
       continue;
     }
-    if (record.kind != Kind::want && record.kind != Kind::done) {
-      if (on_other) on_other(arrival);
-      continue;
-    }
     const auto one = std::ranges::find_if(exports_, [&](const Export& other) {
       return other.serial == record.serial && other.lane == arrival.lane;
     });

@@ -39,6 +39,7 @@ struct Engine::Parts {
   Tenancies tenancies{context, links, directory, finder};
   Saver saver{context, links, tenancies};
   Meetings meetings{context, links};
+  RollCall roll_call{context, links, meetings};
   Inquiries inquiries{context, links, directory, finder};
   Stocktaking stocktaking{context, links, directory, finder, tenancies, keeper, coherence};
   Recollection recollection{context, links, directory, finder, keeper};
@@ -46,8 +47,8 @@ struct Engine::Parts {
   Urges urges{context, links, directory, coherence};
   Advice advice{context, coherence};
   std::unique_ptr<Advisor> advisor;
-  Processes processes{context,     coherence,   exchange,     *advisor, locks,     meetings, inquiries,
-                      stocktaking, checkpoints, recollection, flushes,  tenancies, urges};
+  Processes processes{context,   coherence,   exchange,    *advisor,     locks,   meetings,  roll_call,
+                      inquiries, stocktaking, checkpoints, recollection, flushes, tenancies, urges};
   Checkpoints checkpoints{context, coherence, meetings, processes};
   Coherence coherence{context, links, tenancies, saver, keeper, processes};
   Exchange exchange{context, coherence};
@@ -96,8 +97,8 @@ struct Engine::Parts {
       };
       (hand(parts), ...);
     };
-    offer(coherence, exchange, keeper, steward, tenancies, saver, locks, lock_tables, meetings, inquiries,
-          stocktaking, flushes, recollection, finder, links);
+    offer(coherence, exchange, keeper, steward, tenancies, saver, locks, lock_tables, meetings, roll_call,
+          inquiries, stocktaking, flushes, recollection, finder, links);
   }
   void dispatch(Peer from, const msg::Save& save) {
     if (!keeper.on(from, save)) return;
@@ -163,6 +164,7 @@ struct Engine::Parts {
     lock_tables.tick();
     processes.tick();
     meetings.tick();
+    roll_call.tick();
     inquiries.tick();
     stocktaking.tick();
     recollection.tick();

@@ -37,11 +37,11 @@ Exchange::Member& Exchange::enrol(ProcessId process) {
       .first->second;
 }
 
-void Exchange::join(ProcessId process, std::uint32_t rank, bool one_machine) {
+void Exchange::join(ProcessId process, std::uint32_t rank, bool has_lanes) {
   if (!context_.settings.tuning.prefetch) return;
   Member& member = enrol(process);
   member.rank = rank;
-  member.one_machine = one_machine;
+  member.has_lanes = has_lanes;
   if (auto bequest = bequests_.extract(rank)) (member.learner = std::move(bequest.mapped()))->rewind();
 }
 
@@ -194,8 +194,7 @@ bool Exchange::catch_up() {
     const auto needs = [&](bool barrier) {
       return executor_.awaits_beat(process, barrier) || coherence_.pusher().awaits_beat(barrier);
     };
-    say(roster->one_machine, member.one_machine);
-    say(roster->invited, context_.lending());
+    say(roster->invited, member.has_lanes && context_.lending());
     say(roster->learning, member.learner->exchanges());
     say(roster->needs_round, needs(false) || !awaited_here_.empty());
     say(roster->needs_barrier, needs(true));

@@ -16,7 +16,7 @@ class Exchange final : public PageWatcher {
   Exchange(Context& context, Coherence& coherence);
 
   /// The process will take part in this node's barriers.
-  void join(ProcessId process, std::uint32_t rank, bool one_machine);
+  void join(ProcessId process, std::uint32_t rank, bool has_lanes);
   void leave(ProcessId process);
 
   /// It has faulted on the page.
@@ -55,7 +55,7 @@ class Exchange final : public PageWatcher {
     Importer importer;
     std::unique_ptr<Learner> learner = std::make_unique<Learner>();
     std::optional<std::uint32_t> rank;
-    bool one_machine = false;
+    bool has_lanes = false;
     std::uint64_t pages_taken = 0;  ///< As its roster last said.
     std::vector<call::Wait> round;  ///< Empty if its last beat was a barrier.
     std::uint64_t barrier = 0;

@@ -29,6 +29,7 @@ struct ProgramOptions {
   int token = -1;
   ClusterName cluster{};
   Surroundings surroundings{};
+  std::function<Neighbourhood()> neighbourhood = [] { return Neighbourhood{.machine = 1}; };
 };
 
 /// What `fdsm status` and `fdsm top` may show of an attached process.

@@ -74,6 +74,7 @@ class Stream final : private Bell::Listener {
   [[nodiscard]] std::string remote_host() const {
     return shortcut_ ? "this machine" : net::remote_host(socket_.get());
   }
+  [[nodiscard]] HostAddress own_address() const { return own_end(socket_.get()).host; }
   [[nodiscard]] std::size_t backlog() const { return backlog_bytes_; }
   /// Whether any bytes have passed since the last time of asking.
   [[nodiscard]] bool take_activity() { return std::exchange(active_, false); }

@@ -15,8 +15,6 @@
 namespace fdsm::net {
 namespace {
 
-constexpr int least_window = 512 << 10;
-
 bool is_ip(const sockaddr* address) {
   return address != nullptr && (address->sa_family == AF_INET || address->sa_family == AF_INET6);
 }
@@ -29,19 +27,6 @@ void put_ipv4_first(std::vector<Address>& addresses) {
 void switch_on(int socket, int level, int option) {
   const int on = 1;
   ::setsockopt(socket, level, option, &on, sizeof on);
-}
-
-// BBR paces a burst by the trickle that went before it, which held halos up for 0.1 to 0.4 s. Any user may
-// ask for Reno, and an accepted socket has its listener's.
-Fd make_socket(int family) {
-  Fd socket{::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
-  std::array<char, 17> usual{};
-  socklen_t size = usual.size() - 1;
-  constexpr std::string_view reno = "reno";
-  if (socket && ::getsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, usual.data(), &size) == 0 &&
-      std::string_view{usual.data()}.starts_with("bbr"))
-    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
-  return socket;
 }
 
 }  // namespace
@@ -136,7 +121,7 @@ Result<Address> local_address(const std::string& text, std::uint16_t port) {
 
 Result<Fd> listen_on(const Address& address, std::uint16_t port) {
   const Address place{address.get(), port};
-  Fd socket = make_socket(place.family());
+  Fd socket = tcp_socket(place.family());
   if (socket) {
     switch_on(socket.get(), SOL_SOCKET, SO_REUSEADDR);
     if (::bind(socket.get(), place.get(), place.size()) == 0 && ::listen(socket.get(), SOMAXCONN) == 0)
@@ -161,7 +146,7 @@ Result<Fd> bind_datagrams(const Address& address, std::uint16_t port) {
 }
 
 Result<Fd> dial(const Address& target, const std::optional<Address>& source) {
-  Fd socket = make_socket(target.family());
+  Fd socket = tcp_socket(target.family());
   if (!socket) return fail_errno("cannot make a socket");
   if (source && source->family() == target.family()) {
     // Leaving the port to connect() lets connections to different peers share one.
@@ -187,13 +172,6 @@ std::size_t segment_size(int socket) {
   socklen_t size = sizeof bytes;
   ::getsockopt(socket, IPPROTO_TCP, TCP_MAXSEG, &bytes, &size);
   return static_cast<std::size_t>(bytes);
-}
-
-// Linux starts with a window of about 50 KB, and leaves it there on a connection that mostly carries small
-// batches. Where a segment is larger than that, every burst waits 200 ms for a probe. SO_RCVBUF would end the
-// kernel's own tuning, but a high mark for reading widens the window for good and leaves the tuning on.
-void widen_window(int socket) {
-  for (const int mark : {least_window, 1}) ::setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
 }
 
 std::string remote_host(int socket) {

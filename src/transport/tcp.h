@@ -9,6 +9,7 @@
 
 #include "system/fd.h"
 #include "system/result.h"
+#include "system/tcp_socket.h"
 
 namespace fdsm::net {
 
@@ -61,8 +62,5 @@ class Lookup {
 /// Of what was written, whether it has been sent or not.
 [[nodiscard]] std::size_t unacknowledged_bytes(int socket);
 [[nodiscard]] std::size_t segment_size(int socket);
-
-/// Lets the peer have several of the largest segments under way from the start.
-void widen_window(int socket);
 
 }  // namespace fdsm::net

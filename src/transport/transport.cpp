@@ -148,6 +148,25 @@ TransportCounters Transport::counters() const {
   return result;
 }
 
+Neighbourhood Transport::neighbourhood() const {
+  const Tuning& tuning = config_.tuning;
+  const bool needs_sockets = tuning.rank_sockets && !(all_here_ && tuning.shared_memory);
+  return {
+      .machine = tuning.shared_memory ? std::hash<std::string>{}(config_.hosts[raw(self_)].address) | 1 : 0,
+      .host = needs_sockets ? own_address() : HostAddress{}};
+}
+
+HostAddress Transport::own_address() const {
+  if (const HostAddress own = source_ ? host_address(*source_->get()) : HostAddress{}; own != HostAddress{})
+    return own;
+  for (std::size_t node = 0; node < remotes_.size(); ++node) {
+    const Stream* stream = remotes_[node].current;
+    if (stream != nullptr && (all_here_ || config_.hosts[node].address != config_.hosts[raw(self_)].address))
+      return stream->own_address();
+  }
+  return {};
+}
+
 // Sending and receiving.
 
 bool Transport::has_room(const Remote& remote) const {

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "channel/handshake.h"
 #include "core/ports.h"
 #include "transport/deputy.h"
 #include "transport/packet_limit.h"
@@ -70,6 +71,7 @@ class Transport final : public Network, private StreamListener {
   /// The latest time at which to tend again.
   [[nodiscard]] Time next_timeout() const;
 
+  [[nodiscard]] Neighbourhood neighbourhood() const;
   [[nodiscard]] const Traffic& traffic() const { return context_.traffic; }
   [[nodiscard]] TransportCounters counters() const;
 
@@ -105,6 +107,8 @@ class Transport final : public Network, private StreamListener {
 
   [[nodiscard]] Result<> listen(const std::string& choice, const ClusterKey& key);
   [[nodiscard]] Result<> start_deputy(const Address& address, const ClusterKey& key);
+  /// By which peers reach this node. All zeros if that is not known yet.
+  [[nodiscard]] HostAddress own_address() const;
   [[nodiscard]] Result<> open_shortcuts();
   void accept(int listener, Stream::Way way);
   void watch_listeners(std::uint32_t events);

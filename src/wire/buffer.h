@@ -34,6 +34,13 @@ class Buffer {
   }
   void append(Bytes from) { append(from.data(), from.size()); }
 
+  /// How much fits without its growing.
+  [[nodiscard]] std::size_t spare() const { return capacity_ - size_; }
+  void drop_front(std::size_t count) {
+    size_ -= count;
+    if (count != 0 && size_ != 0) std::memmove(data_.get(), data_.get() + count, size_);
+  }
+
   /// Frees the memory too if there is more than `keep`.
   void clear(std::size_t keep = 0) {
     size_ = 0;

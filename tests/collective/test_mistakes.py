@@ -8,10 +8,13 @@ from user import FDSM, UserTest, attempt, cluster, socket_of
 
 
 class Mistakes(UserTest):
+    tuning = ()
+
     def job(self, ranks, code):
         """On five nodes, so that with ten ranks, 0 and 1 share one."""
         program = "import fdsm, os\nblock = fdsm.attach()\nrank = block.rank\nblock.restore()\n" + code
         options = ["-n", ranks, "--nodes", 5, "--size", "4M", "--dir", self.folder / "job", "--fresh"]
+        options += self.tuning
         return attempt(FDSM, "run", *options, "--", sys.executable, "-uc", program + "\nprint('returned')")
 
     def assert_ends(self, ranks, code, words):

@@ -30,9 +30,11 @@ def check_sum(mine):
 
 
 class Values(UserTest):
+    tuning = ()
+
     def job(self, ranks, code, nodes=5):
         program = PREAMBLE + textwrap.dedent(code)
-        options = ["-n", ranks, "--nodes", nodes, "--size", "16M"]
+        options = ["-n", ranks, "--nodes", nodes, "--size", "16M", *self.tuning]
         return run(FDSM, "run", *options, "--", sys.executable, "-uc", program, cwd=self.folder)
 
     def test_a_sum_has_the_documented_bits_wherever_its_ranks_run(self):

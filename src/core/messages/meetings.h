@@ -22,6 +22,12 @@ struct Depart {
   Tally whole;
 };
 
-using Meetings = boost::mp11::mp_list<Arrive, Depart>;
+/// To the roll call for the LaneTicket with that serial.
+struct Summons {
+  std::uint32_t attempt = 0;
+  std::uint64_t serial = 0;
+};
+
+using Meetings = boost::mp11::mp_list<Arrive, Depart, Summons>;
 
 }  // namespace fdsm::msg
