@@ -118,6 +118,8 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Where a tiled array's cells lie](tiles.md) | current |
 | [A process releases its views before an array is cut anew](views-are-released-before-a-recut.md) | current |
 | [A dump is one moment](dump-is-one-moment.md) | current |
+| [A clean stop](clean-stop.md) | current |
+| [An archive of checkpoints](archive.md) | current |
 
 ## Testing
 

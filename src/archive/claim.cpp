@@ -111,6 +111,15 @@ Result<> depose_earlier_writers(const Path& archive, const Path& own) {
   return {};
 }
 
+void sweep_folder(const Path& folder) {
+  for (const std::string& name : names_in(folder).value_or(std::vector<std::string>{})) {
+    // A call that has hung may yet try to publish it.
+    const Path gone = (folder / name).replace_extension("gone");
+    if (std::error_code ignored; name != holder_name && ::rename((folder / name).c_str(), gone.c_str()) == 0)
+      fs::remove_all(gone, ignored);
+  }
+}
+
 }  // namespace
 
 Result<std::shared_ptr<Claim>> Claim::take(const Path& archive, const Writer& writer,
@@ -123,6 +132,7 @@ Result<std::shared_ptr<Claim>> Claim::take(const Path& archive, const Writer& wr
     if (shows_life(before, holder)) return taken(archive, holder.writer.place);
     FDSM_TRY(may_follow());
   }
+  sweep_folder(before);  // Its draft may have filled the file system.
   FDSM_TRY(become_writer(archive, *last + 1, writer));
   auto claim = std::make_shared<Claim>(archive, *last + 1, writer);
   FDSM_TRY(depose_earlier_writers(archive, writer_folder(archive, claim->number_)));
@@ -155,15 +165,7 @@ Path Claim::draft(const Path& archive, std::uint32_t number, std::uint64_t name)
   return writer_folder(archive, number) / fmt::format("draft-{}", name);
 }
 
-void Claim::sweep() const {
-  const Path own = writer_folder(archive_, number_);
-  for (const std::string& name : names_in(own).value_or(std::vector<std::string>{})) {
-    // A call that has hung may yet try to publish it.
-    const Path gone = (own / name).replace_extension("gone");
-    if (std::error_code ignored; name != holder_name && ::rename((own / name).c_str(), gone.c_str()) == 0)
-      fs::remove_all(gone, ignored);
-  }
-}
+void Claim::sweep() const { sweep_folder(writer_folder(archive_, number_)); }
 
 Result<> Claim::publish(const Path& draft, std::uint64_t step) const {
   const auto copies = copies_in(archive_);

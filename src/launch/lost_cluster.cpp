@@ -33,7 +33,7 @@ bool may_ever_go_on(const Order& order) {
   return !order.archive.folder.empty() && (order.continues || order.resume || order.batch_job.requeues != 0);
 }
 
-bool find_lost(const ClusterConfig& config, Order order, const Obstacle& obstacle) {
+bool find_lost(const ClusterConfig& config, const Order& order, const Obstacle& obstacle) {
   const bool alone = nodes_beside(config, NodeId{}).size() == config.hosts.size();
   const auto is_blank = [&](NodeId node) {
     return raw(node) < config.hosts.size() && is_there(blank_note(config.hosts[raw(node)].address, order));
@@ -42,9 +42,9 @@ bool find_lost(const ClusterConfig& config, Order order, const Obstacle& obstacl
   if (!noted && !obstacle.data_gone &&
       (obstacle.missing.size() <= keeper_count - quorum || !std::ranges::all_of(obstacle.missing, is_blank)))
     return false;
-  order.archived = look_into(order.archive);
-  return can_go_on_from_archive(order) &&
-         (noted || alone || write_private_file(lost_note(config, order), ""));
+  Order now = order;
+  now.archived = look_into(order.archive);
+  return can_go_on_from_archive(now) && (noted || alone || write_private_file(lost_note(config, order), ""));
 }
 
 }  // namespace

@@ -124,6 +124,8 @@ class Copies(ArchiveTest):
         job = self.start(FOR_EVER, "--archive-every", "10ms", "--keep", 3)
         for _ in range(3):
             job.await_line("archived step")
+        step = steps("checkpoint", run(FDSM, "dump", "--dir", self.dir, "--array", "sea", "sea.npy"))[-1]
+        self.assertEqual(numpy.load("sea.npy")[-1, -1], step * (240 * 300 - 1))
         os.kill(node_pid(self.dir, 1), signal.SIGKILL)
         job.await_line("begins")
         job.await_line("archived step")
