@@ -11,7 +11,7 @@ The tests had only a stand-in for `srun`, which did what its manual says. They n
 | --- | --- |
 | One `srun --no-kill` for all hosts | A host that is back before Slurm has marked it down resets srun's connection, and srun aborts the step. That window was 392 s by default |
 | The same in a loop | Not built. Every node and rank starts again at each reboot, and the new step cannot start while another host is dead but not yet marked |
-| One `srun` for each host (chosen) | Only that host's step ends. It costs a process for each host on the batch host, and as many steps. Nine hosts are the most that have been tried |
+| One `srun` for each host (chosen) | Only that host's step ends. It costs a process for each host on the batch host, and as many steps. Forty hosts are the most that have been tried |
 
 The script had grown to 65 lines, and found the job's status by searching its log. It is now one line, and `fdsm batch` has the logic.
 srun's status cannot tell a lost host from a failed job, so each launcher reports on standard error, behind a mark that is drawn for the launch.
@@ -32,6 +32,7 @@ A launcher whose job ends during that silence stays, or nobody would be left to 
 | By a hash of the folder | Stable, but any two jobs collide once in 307 times, and then always do |
 | Slurm's `--resv-ports` | Needs the site to set a range aside |
 | By job number, fixed at formatting | A job that is submitted again collides at random |
+| By job and step | Built first. A blank host in a later step would not find a cluster that an earlier one had left up |
 | By job number, in each allocation (chosen) | No two of 307 jobs in a row collide. Ports had to leave the cluster's plan, and each host shifts its own description with no agreement |
 
 ## Replacing a host on local disks

@@ -44,10 +44,13 @@ Result<> complete_batch(BatchOptions& options) {
 
   if (options.chain) ::unsetenv("SLURM_ARRAY_TASK_ID");
   const std::string index{environment_variable("SLURM_ARRAY_TASK_ID")};
-  site.dir = site.dir.empty() ? folder_named_after(order.command) + (index.empty() ? "" : "-" + index)
-                              : for_member(site.dir, index);
+  const std::string branch = order.archive.from ? fmt::format("-from-{}", *order.archive.from) : "";
+  site.dir = site.dir.empty()
+                 ? folder_named_after(order.command) + branch + (index.empty() ? "" : "-" + index)
+                 : for_member(site.dir, index);
   order.command.erase(order.command.begin());
-  if (site.size == 0) site.size = usual_batch_size;
+  order.archive.folder = for_member(order.archive.folder, index);
+  site.usual_size = usual_batch_size;
   site.slurm = options.run.label = true;
   return {};
 }
@@ -61,10 +64,13 @@ Result<int> be_launcher(BatchOptions options) {
     order.continues = true;
   }
   StepNews last = StepNews::left;
+  bool told = false;
   std::set<std::uint64_t> steps;
   order.on_attempt = [&](const job::JobRecord& record) {
-    if (steps.size() < 2 && steps.insert(record.step).second)
-      tell_batch(options.launch, steps.size() == 1 ? StepNews::attempt : StepNews::progress);
+    if (!std::exchange(told, true)) tell_batch(options.launch, StepNews::attempt);
+    // Loading a copy changes the step too.
+    if (record.filling == 0 && steps.size() < 2 && steps.insert(record.step).second && steps.size() == 2)
+      tell_batch(options.launch, StepNews::progress);
   };
   options.run.on_end = [&] { last = StepNews::job_ended; };
   Result<int> status = run_job(options.run);
@@ -124,6 +130,8 @@ Result<int> run_batch(BatchOptions options) {
       stopped_for_time_limit(order.stop)) {
     requeue_because("the job is saved");
   }
+  if (end->lacks_hosts && !end->dismissed)
+    requeue_because("the job cannot go on without the hosts that it has lost");
   return end->status;
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <random>
+#include <set>
 
 #include "launch/batch_host_watch.h"
 #include "launch/process.h"
@@ -61,15 +62,15 @@ class Steps {
       poller_.poll(500ms);
     }
     end_.status = job_status_.value_or(std::max(worst_status_, 1));
+    end_.lacks_hosts = end_.lacks_hosts && !job_status_;
     return end_;
   }
 
  private:
   Result<> start(Step& step, Step::State state) {
     // With --overlap, a step that Slurm has not yet found dead does not hold up the next.
-    std::vector<std::string> line{"srun",           "--quiet",      "--no-kill",
-                                  "--overlap",      "--export=ALL", "--ntasks-per-node=1",
-                                  "--cpu-bind=none"};
+    std::vector<std::string> line{"srun",         "--no-kill",           "--overlap",
+                                  "--export=ALL", "--ntasks-per-node=1", "--cpu-bind=none"};
     if (!step.host.empty()) line.insert(line.end(), {"--nodes=1", "--ntasks=1", "--nodelist=" + step.host});
     line.insert(line.end(), {self_, "batch", "--task-of=" + launch_});
     if (!step.host.empty()) line.push_back("--all-hosts=" + all_hosts_);
@@ -104,6 +105,8 @@ class Steps {
       if (hosts && std::ranges::count(*hosts, step.host, &ListedHost::name) == 0) {
         say("{} is no longer one of this Slurm job's hosts", step.host);
         step.next_start = never;
+        end_.lacks_hosts = slurm::has_controller();
+        if (!end_.began) clear_up_after({});  // A new cluster would wait for it.
       } else if (const Result<> started = start(step, Step::State::returning); !started) {
         say("{}", started.error().message);
         put_off(step);
@@ -127,7 +130,10 @@ class Steps {
     for (std::size_t end = text.find('\n'); end != std::string::npos;
          end = text.erase(0, end + 1).find('\n')) {
       const std::size_t mark = std::string_view{text}.substr(0, end).find(mark_);
-      std::fwrite(text.data(), 1, std::min(mark, end + 1), stderr);
+      // Each host's srun makes the same remarks.
+      const bool remark = text.starts_with("srun: cluster configuration");
+      if (!remark || remarks_.insert(text.substr(0, end)).second)
+        std::fwrite(text.data(), 1, std::min(mark, end + 1), stderr);
       // It would wait another 32 s for the task of a host that has rebooted.
       if (text.starts_with("srun: error: Aborting, io error and missing step")) step.srun->signal(SIGKILL);
       if (mark == std::string::npos) continue;
@@ -153,7 +159,7 @@ class Steps {
       step.failures = 0;
       worst_status_ = 0;
     } else if (news == StepNews::job_ended) {
-      if (!job_status_ || status == 0) job_status_ = status;
+      if (job_status_ != 0) job_status_ = status;
       clear_up_after(time_to_follow);
     } else if (!end_.began && step.failures == 0 && 2 * ++refusals_ >= steps_.size()) {
       clear_up_after(time_to_follow);
@@ -217,6 +223,7 @@ class Steps {
   const std::string mark_ = news_mark(launch_);
   Poller poller_;
   std::deque<Step> steps_;
+  std::set<std::string> remarks_;
 
   BatchEnd end_;
   bool progress_ = false;

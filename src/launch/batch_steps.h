@@ -12,8 +12,9 @@ void tell_batch(const std::string& launch, StepNews news, int status = 0);
 
 struct BatchEnd {
   int status = 0;
-  bool began = false;      ///< Some attempt has.
-  bool dismissed = false;  ///< A signal has told us to end.
+  bool began = false;        ///< Some attempt has.
+  bool dismissed = false;    ///< A signal has told us to end.
+  bool lacks_hosts = false;  ///< The job has not ended, and Slurm has taken some of them away.
 };
 
 /// Runs `fdsm batch WORDS` on every host, and again on those that come back, until the job has ended or no

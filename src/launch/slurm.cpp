@@ -49,8 +49,6 @@ std::vector<unsigned> tasks_by_host() {
   return counts;
 }
 
-std::string_view step_name() { return first_set({"FDSM_LAUNCH", "SLURM_STEP_ID"}); }
-
 /// Ours, and those to which Slurm has bound this host's other tasks.
 cpu_set_t processors_of_tasks() {
   cpu_set_t all;
@@ -92,14 +90,16 @@ BatchJob batch_job() {
           std::string{array_index()}};
 }
 
-std::string step() { return fmt::format("{}.{}", first_set({"SLURM_JOB_ID"}), step_name()); }
+std::string step() {
+  return fmt::format("{}.{}", first_set({"SLURM_JOB_ID"}), first_set({"FDSM_LAUNCH", "SLURM_STEP_ID"}));
+}
 
 std::uint16_t base_port() {
   // Above the ports of clusters on one machine, and below those that the kernel gives to connections. Jobs
   // that follow each other are five ranges apart, for hosts with more nodes than one has ports.
   constexpr std::uint64_t first = 13000, ranges = 307, width = 64;
-  const std::uint64_t job = batch_job().id, step = number_at(step_name());
-  return job == 0 ? 0 : static_cast<std::uint16_t>(first + (5 * job + 151 * step) % ranges * width);
+  const std::uint64_t job = batch_job().id;
+  return job == 0 ? 0 : static_cast<std::uint16_t>(first + 5 * job % ranges * width);
 }
 
 int step_daemon() {

@@ -14,7 +14,7 @@ namespace fdsm::launch::slurm {
 [[nodiscard]] BatchJob batch_job();
 /// Tells one srun from any other, unless they have the same $FDSM_LAUNCH.
 [[nodiscard]] std::string step();
-/// A --port for our step. Jobs get the same only if their numbers differ by a multiple of 307. Zero outside a
+/// A --port for our job. Jobs get the same only if their numbers differ by a multiple of 307. Zero outside a
 /// job.
 [[nodiscard]] std::uint16_t base_port();
 /// The slurmstepd among this process's ancestors, which ends with the step. Zero if there is none.

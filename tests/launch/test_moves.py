@@ -215,6 +215,7 @@ class Moves(HostsTest):
         with Background(FDSM, "cluster", "up", "--dir", self.dir, "--host", f"{self.prefix}1") as first:
             waits_in = Path(f"/proc/{first.process.pid}/wchan")
             eventually(lambda: waits_in.read_text() in ("wait_for_partner", "fifo_open"), "it was held up")
+            log.unlink()
             self.allocate(range(6, 11))
             status, output = self.start(6, "--no-wait").finish()
         self.assertEqual((status, "is not a host" in output, self.description()), (1, True, before), output)

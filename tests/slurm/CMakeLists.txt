@@ -5,8 +5,13 @@ function(fdsm_slurm_test name file class)
 endfunction()
 
 foreach(class Reboot BatchHost BatchHostReboot BatchHostAtTheEnd Replacement SharedHosts TimeLimit LongSteps
-              Topology Endings)
+              Archives ManyLost Topology Endings)
   string(REGEX REPLACE "([a-z])([A-Z])" "\\1_\\2" name ${class})
   string(TOLOWER ${name} name)
   fdsm_slurm_test(${name} test_survival.py ${class})
 endforeach()
+
+add_library(test-long-steps MODULE long_steps.cpp)
+target_include_directories(test-long-steps PRIVATE ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(test-long-steps PRIVATE ${CMAKE_DL_LIBS})
+fdsm_slurm_test(story test_story.py Story)

@@ -7,6 +7,7 @@ Unlike a real site it has no cgroups and no network file system.
 """
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -74,7 +75,7 @@ class Rig:
         for part in "etc", "home", "bin", "lib":
             (self.folder / part).mkdir()
         os.chown(self.home, LAB, LAB)
-        for program in "fdsm", "fdsm-ocean", "test-stepper":
+        for program in "fdsm", "fdsm-unarchive", "fdsm-ocean", "test-stepper":
             run("strip", "-g", "-o", self.folder / "bin" / program, BUILD / "bin" / program)
         for library in (BUILD / "lib").glob("libfdsm.so*"):
             shutil.copy(library, self.folder / "lib", follow_symlinks=False)
@@ -161,11 +162,6 @@ class Rig:
         for entry in (self.folder / host / "disk").iterdir():
             shutil.rmtree(entry)
 
-    def allow_only(self, hosts):
-        """Slurm gives the next jobs no others."""
-        self.root("scontrol", "update", "NodeName=ALL", "State=DRAIN", "Reason=busy")
-        self.root("scontrol", "update", f"NodeName={hosts}", "State=UNDRAIN")
-
 
 class Job:
     def __init__(self, rig, name):
@@ -209,7 +205,7 @@ class RigTest(UserTest):
 
     def show_logs(self):
         for log in [*self.folder.glob("head/slurmctld.log"), *sorted(self.rig.home.glob("slurm-*.out"))]:
-            lines = [line for line in log.read_text().splitlines() if "passed" not in line]
+            lines = [line for line in log.read_text().splitlines() if not re.search("passed|step=", line)]
             print(f"--- {log.name}", *lines[-60:], sep="\n", file=sys.stderr)
 
     def submit(self, line):

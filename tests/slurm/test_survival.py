@@ -101,6 +101,38 @@ class Replacement(StepperTest):
         self.finish(*jobs)
 
 
+class Archives(StepperTest):
+    def test_with_an_archive_a_member_goes_on_from_any_mix_of_old_and_blank_hosts(self):
+        rig = self.start_rig(8)
+        jobs = []
+        for count, hosts, ending in (5, "1-5", "scancel -bs USR1"), (5, "1,2,6-8", "scancel"), (6, "3-8", ""):
+            line = f"survive.sbatch --size 16M {ON_DISKS} --archive copies --stop-on USR1 5 {STEPPER}"
+            array = self.submit(f"sbatch -N{count} -w 'n[{hosts}]' --array=7 {line}")
+            jobs.append(Job(rig, f"{array.name}_7"))
+            jobs[-1].await_words("passed")
+            if ending:
+                rig.lab(f"{ending} {jobs[-1].name}")
+                jobs[-1].end()
+        rig.lab("fdsm status --dir /mnt/run-7 --wait 90", "n3")
+        self.finish(*jobs)
+        self.assertEqual(len(rig.lab("fdsm archive copies-7").splitlines()), 3)
+
+
+class ManyLost(StepperTest):
+    def test_a_job_is_requeued_if_a_host_is_dead_at_its_start_or_three_are_lost(self):
+        rig = self.start_rig(9)
+        script = f"until [ -e go ]; do sleep 0.2; done; fdsm batch --size 16M --give-up-after 40s 5 {STEPPER}"
+        job = self.submit(f"sbatch -N5 --no-kill --open-mode=append --wrap 'echo started; {script}'")
+        job.await_words("started")
+        rig.cut_power("n2")
+        (rig.home / "go").touch()
+        job.await_words("passed")
+        for host in "n3", "n4", "n5":
+            rig.cut_power(host)
+        job.await_words("resuming from the checkpoint")
+        self.finish(job)
+
+
 class SharedHosts(StepperTest):
     def test_jobs_and_the_members_of_an_array_start_at_once_on_the_same_hosts(self):
         rig = self.start_rig(3)
