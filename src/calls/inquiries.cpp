@@ -58,6 +58,12 @@ void Inquiries::start(CallId call, const call::Spread& spread) {
   }
 }
 
+void Inquiries::ask_again() {
+  for (const auto& [call, inquiry] : inquiries_) {
+    for (const ShardId shard : inquiry.unanswered) ask(inquiry, shard, false);
+  }
+}
+
 void Inquiries::cancel(CallId call) { inquiries_.erase(call); }
 
 void Inquiries::on(Peer from, const msg::Standing& standing) {

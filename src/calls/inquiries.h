@@ -17,6 +17,8 @@ class Inquiries {
   void start(CallId call, const call::Restore& restore);
   void start(CallId call, const call::Survey& survey);
   void start(CallId call, const call::Spread& spread);
+  /// A steward may have restarted, and so lost the question.
+  void ask_again();
   void cancel(CallId call);
   void on(Peer from, const msg::Standing& standing);
   void on(Peer from, const msg::Awaiting& awaiting);

@@ -9,6 +9,8 @@ constexpr std::size_t most_coming_nearby = 8192;
 constexpr std::size_t reloads_per_turn = 256;
 /// Then the ranks' pages do not lie in runs, or were never written.
 constexpr int most_adoptions_in_vain = 16;
+/// One may be a header that all ranks read.
+constexpr int orphans_that_show_a_tile = 2;
 
 }  // namespace
 
@@ -28,15 +30,55 @@ bool Reloader::full() const {
   return coming_.size() + reloads_per_turn > (context_.one_machine() ? most_coming_nearby : most_coming);
 }
 
+void Reloader::begin_attempt() {
+  if (attempt_.number == context_.attempt) return;
+  attempt_ = {.number = context_.attempt, .newcomer = attempt_.number == 0 && context_.attempt > 1};
+}
+
 void Reloader::note_store(const Page& page) {
-  if (page.regained || page.epoch > 1 || adoption_ || !context_.settings.tuning.reload) return;
-  if (std::exchange(attempt_, context_.attempt) != context_.attempt) in_vain_ = 0;
+  if (page.regained || page.epoch > 1) return;
   const Tenancy* tenancy = tenancies_.find(context_.layout.shard_of(page.id));
-  if (in_vain_ >= most_adoptions_in_vain ||
-      (tenancy != nullptr && page.version.generation == tenancy->view.generation))
-    return;
+  if (tenancy == nullptr || page.version.generation != tenancy->view.generation) adopt_from(page.id);
+}
+
+// Only its copy shows that a page has been with the steward since the restore, so this looks one load back.
+void Reloader::note_load(PageId id) {
+  begin_attempt();
+  if (!lacks_its_pages() || attempt_.orphans_loaded >= orphans_that_show_a_tile) return;
+  const Page* last = table_.find(std::exchange(attempt_.last_load, id).value_or(id));
+  if (last == nullptr || last->role == Role::none || last->version.serial == 0) return;
+  const Tenancy* tenancy = tenancies_.find(context_.layout.shard_of(last->id));
+  if (tenancy == nullptr || last->version.generation == tenancy->view.generation) return;
+  const Peer owner = last->role == Role::owner ? context_.self : last->hint;
+  if (owner == tenancy->view.steward && ++attempt_.orphans_loaded == orphans_that_show_a_tile)
+    adopt_from(last->id);
+}
+
+void Reloader::adopt_from(PageId id) {
+  begin_attempt();
+  if (adoption_ || !context_.settings.tuning.reload || attempt_.in_vain >= most_adoptions_in_vain) return;
   // Hosts may be spares, and tiles uneven.
-  adoption_ = {page.id, std::min(room(), 2 * (1 + context_.layout.block_pages() / context_.hosts.size()))};
+  adoption_ = {id, id, std::min(room(), 2 * share())};
+}
+
+std::uint64_t Reloader::share() const { return 1 + context_.layout.block_pages() / context_.hosts.size(); }
+
+// A step often begins with stores to the strips at a tile's end. A survivor has its tile already, and the
+// pages before that may be the lost rank's.
+std::optional<ShardId> Reloader::next_shard(bool found_any, bool to_the_end) {
+  const Layout& layout = context_.layout;
+  const ShardId first = layout.shard_of(adoption_->first);
+  const ShardId last = layout.shard_of(adoption_->next);
+  if (adoption_->backwards) {
+    if (!found_any || (!to_the_end && last != first) || last == ShardId{}) return std::nullopt;
+    return ShardId{raw(last) - 1};
+  }
+  if (found_any && to_the_end &&
+      layout.in_block(PageId{(raw(last) + std::uint64_t{1}) * layout.shard_pages()}))
+    return ShardId{raw(last) + 1};
+  if (!lacks_its_pages()) return std::nullopt;
+  adoption_->backwards = true;
+  return first;
 }
 
 void Reloader::go_on_adopting() {
@@ -107,13 +149,14 @@ void Reloader::on(const msg::Regained& answer) {
   std::uint64_t pages = 0;
   for (const VersionRun& run : answer.versions) run.for_each([&](PageId) { ++pages; });
   context_.counters.pages_adopted += pages;
-  in_vain_ = pages == 0 ? in_vain_ + 1 : 0;
+  attempt_.in_vain = pages == 0 ? attempt_.in_vain + 1 : 0;
+  attempt_.adopted += pages;
 
-  const Layout& layout = context_.layout;
-  const PageId next{(raw(layout.shard_of(adoption_->next)) + std::uint64_t{1}) * layout.shard_pages()};
-  if (answer.kind == Kind::adopted || pages == 0 || pages >= adoption_->pages_left || !layout.in_block(next))
-    return adoption_.reset();
-  adoption_ = {next, adoption_->pages_left - pages};
+  const std::optional<ShardId> next = next_shard(pages != 0, answer.kind == Kind::adopted_to_the_end);
+  if (!next || pages >= adoption_->pages_left) return adoption_.reset();
+  adoption_->next = PageId{raw(*next) * context_.layout.shard_pages()};
+  adoption_->pages_left -= pages;
+  adoption_->asked = false;
   context_.wake_at(context_.now + Duration{1});
 }
 
@@ -144,6 +187,7 @@ void Reloader::go_on_loading() {
 
 void Reloader::advance() {
   if (!context_.lending()) return adoption_.reset();
+  begin_attempt();
   if (adoption_ && !adoption_->asked) go_on_adopting();
   go_on_loading();
   if (expected_.empty()) return;

@@ -1,6 +1,6 @@
 // Brings a job's pages back into memory after a restore, ahead of its faults. Those that the node has
 // regained are known. A rank that has moved, or whose node is new, shows where its own lie by its first
-// store: the node then adopts the stored pages that follow, up to one that another node has come for.
+// faults: the node then adopts the stored pages around it, up to one that another node has come for.
 #pragma once
 
 #include <deque>
@@ -25,6 +25,8 @@ class Reloader {
   void expect(Page& page);
   /// A rank of the attempt that lends waits to store there.
   void note_store(const Page& page);
+  /// Or to load from there.
+  void note_load(PageId id);
   /// At the steward.
   void on(Peer from, const msg::Adopt& adopt, const Tenancy& tenancy);
   void on(const msg::Regained& answer);
@@ -35,14 +37,31 @@ class Reloader {
  private:
   /// One goes on at a time, from shard to shard.
   struct Adoption {
+    PageId first{};
     PageId next{};
     std::uint64_t pages_left = 0;
+    bool backwards = false;  ///< A shard at a time, each from its start.
     bool asked = false;
+  };
+
+  struct Attempt {
+    std::uint32_t number = 0;
+    bool newcomer = false;  ///< There were earlier ones, and this node has lent in none.
+    std::uint64_t adopted = 0;
+    int in_vain = 0;  ///< Requests in a row that brought nothing.
+    std::optional<PageId> last_load;
+    int orphans_loaded = 0;
   };
 
   /// The run of stored pages that nobody has come for.
   [[nodiscard]] msg::Regained find_orphans(Peer asker, const msg::Adopt& adopt);
   [[nodiscard]] bool is_anothers(PageId id, Peer asker);
+  /// None if the adoption is over.
+  [[nodiscard]] std::optional<ShardId> next_shard(bool found_any, bool to_the_end);
+  [[nodiscard]] std::uint64_t share() const;
+  [[nodiscard]] bool lacks_its_pages() const { return attempt_.newcomer && attempt_.adopted < share() / 2; }
+  void begin_attempt();
+  void adopt_from(PageId id);
   void go_on_adopting();
   void go_on_loading();
   [[nodiscard]] bool full() const;
@@ -58,8 +77,7 @@ class Reloader {
   std::map<ShardId, std::deque<PageId>> expected_;
   std::deque<PageId> coming_;
   std::optional<Adoption> adoption_;
-  std::uint32_t attempt_ = 0;
-  int in_vain_ = 0;  ///< Requests in a row, in that attempt, that brought nothing.
+  Attempt attempt_;
 };
 
 }  // namespace fdsm

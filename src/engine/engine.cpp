@@ -194,7 +194,10 @@ struct Engine::Parts {
                  },
                  input);
     }
-    const bool ticking = context.now >= next_tick;
+    // A job may be waiting for the shards of that node's last start.
+    const bool peer_restarted = links.take_restart();
+    if (peer_restarted) inquiries.ask_again();
+    const bool ticking = peer_restarted || context.now >= next_tick;
     if (ticking) tick();
 
     for (bool busy = true; busy;) {

@@ -33,6 +33,7 @@ bool Links::meet(Peer peer, Link& link) {
     link.unhurried.clear();
     link.unconfirmed = {};
     routes_.restart(peer.node);
+    peer_restarted_ = true;
   }
   link.incarnation = peer.incarnation;
   link.keeping = true;

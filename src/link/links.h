@@ -105,6 +105,8 @@ class Links {
   [[nodiscard]] bool outlived(Peer peer) const;
   /// False while that is true of no peer.
   [[nodiscard]] bool any_outlived() const { return any_outlived_; }
+  /// Whether a known peer has shown a new incarnation since the last call.
+  [[nodiscard]] bool take_restart() { return std::exchange(peer_restarted_, false); }
   [[nodiscard]] bool superseded_before(Peer peer, Time time) const;
   [[nodiscard]] Settled settled(Peer peer) const;
   [[nodiscard]] std::optional<Incarnation> successor() const { return successor_; }
@@ -265,6 +267,7 @@ class Links {
   std::vector<Batch> passing_;  ///< On a detour.
   bool deputy_known_ = false;
   bool any_outlived_ = false;
+  bool peer_restarted_ = false;
   bool disowned_ = false;
   Time last_turn_;
   Time consulted_at_{};

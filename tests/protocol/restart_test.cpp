@@ -204,6 +204,30 @@ TEST(Restart, MovedRankGetsItsRunAtItsFirstStoreUpToASurvivorsPage) {
   EXPECT_EQ(load_at(story, *story.ranks[0], {PageId{3}, 0}), 40U);
 }
 
+/// The page holds what lose_a_run() has stored, and is there without a fault.
+void expect_at_hand(JobStory& story, std::uint64_t page) {
+  story.wait(100ms);
+  const Counters before = counters_of(story, story.node_of(1));
+  EXPECT_EQ(load_at(story, *story.ranks[1], {PageId{page}, 0}), page + 1);
+  const Counters after = counters_of(story, story.node_of(1));
+  EXPECT_EQ(after.demand_faults + after.local_faults, before.demand_faults + before.local_faults);
+}
+
+TEST(Restart, MovedRankGetsTheRunBeforeItsFirstStore) {
+  JobStory story;
+  lose_a_run(story, 4);
+  ASSERT_TRUE(story.store_at(*story.ranks[1], {PageId{3}, 0}, 9));
+  expect_at_hand(story, 0);
+}
+
+TEST(Restart, MovedRankGetsItsPagesAfterAFewLoads) {
+  JobStory story;
+  lose_a_run(story, 5);
+  for (const std::uint64_t page : {1, 0, 2})
+    ASSERT_EQ(load_at(story, *story.ranks[1], {PageId{page}, 0}), page + 1);
+  expect_at_hand(story, 4);
+}
+
 TEST(Restart, MovedRankAdoptsNoPageOfWhichACopyWasReclaimed) {
   constexpr Address shared{PageId{2}, 0};
   JobStory story;
