@@ -43,7 +43,7 @@ void add_site_options(CLI::App& command, launch::SiteOptions& options, CLI::Opti
       ->excludes(hosts, nodes);
   command
       .add_option("--slots", options.slots,
-                  "Nodes on each host whose line gives no count [1; with --slurm, its tasks]")
+                  "Nodes on each host whose line gives no count [one a rank, up to 1,000 in all]")
       ->transform(without_leading_zeros)
       ->type_name("N")
       ->check(CLI::Range(std::size_t{1}, job::most_nodes).description(""));

@@ -252,15 +252,12 @@ Result<HostList> parse_host_list(std::string_view text, const std::string& origi
       listed.slots += host.slots;
       slots += host.slots;
     }
-    if (slots > job::most_nodes) return on_this_line(too_many().value());
+    if (hosts.size() > job::most_nodes) return on_this_line(too_many().value());
+    if (slots > job::most_ranks)
+      return on_this_line({fmt::format("a job can use at most {} slots", job::most_ranks)});
   }
   if (hosts.empty()) return fail(origin + " names no host");
   return hosts;
-}
-
-Result<HostList> read_host_file(const std::string& path, unsigned default_slots) {
-  return read_file(path).and_then(
-      [&](const auto& text) { return parse_host_list(text, path, default_slots); });
 }
 
 Result<std::vector<HostConfig>> nodes_for(const HostList& hosts, const std::string& suffix,
@@ -268,6 +265,7 @@ Result<std::vector<HostConfig>> nodes_for(const HostList& hosts, const std::stri
   std::vector<std::size_t> owners;
   for (std::size_t i = 0; i < hosts.size(); ++i) owners.insert(owners.end(), hosts[i].slots, i);
   for (std::size_t i = 0; owners.size() < keeper_count; ++i) owners.push_back(i % hosts.size());
+  if (owners.size() > job::most_nodes) return too_many();
 
   std::vector<HostConfig> nodes;
   std::vector<unsigned> last_ports(hosts.size(), base_port);

@@ -19,7 +19,6 @@ using HostList = std::vector<ListedHost>;
 /// line.
 [[nodiscard]] Result<HostList> parse_host_list(std::string_view text, const std::string& origin,
                                                unsigned default_slots);
-[[nodiscard]] Result<HostList> read_host_file(const std::string& path, unsigned default_slots);
 
 /// A node for each slot, and more in turn until there are five. A host's nodes take the ports after
 /// `base_port`.

@@ -13,6 +13,7 @@
 #include "launch/host_list.h"
 #include "launch/identity.h"
 #include "launch/moving.h"
+#include "launch/node_count.h"
 #include "launch/replacement.h"
 #include "launch/slurm.h"
 #include "launch/slurm_control.h"
@@ -181,7 +182,8 @@ Result<> find_own_nodes(Site& site, const SiteOptions& options) {
 Result<> found_on_this_machine(Site& site, const SiteOptions& options) {
   auto config = with_options({.size = options.usual_size}, options);
   FDSM_TRY(config);
-  auto hosts = loopback_hosts(options.nodes != 0 ? options.nodes : options.least_nodes);
+  auto hosts =
+      loopback_hosts(options.nodes != 0 ? options.nodes : std::min(options.least_nodes, most_default_nodes));
   FDSM_TRY(hosts);
   config->hosts = std::move(*hosts);
   Fd turn;
@@ -336,11 +338,19 @@ Result<> found_among_hosts(Site& site, const SiteOptions& options, const Cluster
   }
 }
 
+Result<HostList> hosts_in(const SiteOptions& options, const ClusterFolder& folder) {
+  NodeNeeds needs{options.slots, options.least_nodes, options.suffix};
+  if (const auto config = load_cluster(folder)) needs.existing = config->hosts;
+  const auto parse = [&](const auto& text) { return hosts_for_ranks(text, options.host_file, needs); };
+  const auto list = options.slurm
+                        ? slurm::hosts(needs.slots, needs.ranks != 0 ? needs.ranks : job::most_nodes)
+                        : read_file(options.host_file).and_then(parse);
+  return list.map([&](const HostList& hosts) { return thinned(hosts, needs); });
+}
+
 Result<> open_among_hosts(Site& site, const SiteOptions& options,
                           const std::function<Result<>(const Site&)>& check_blank) {
-  auto list = options.slurm ? slurm::hosts(options.slots,
-                                           options.least_nodes != 0 ? options.least_nodes : job::most_nodes)
-                            : read_host_file(options.host_file, options.slots);
+  auto list = hosts_in(options, site.folder);
   FDSM_TRY(list);
   if (options.slurm) FDSM_TRY(slurm::add_domains(*list));
   const auto listed = nodes_for(*list, options.suffix, options.base_port());

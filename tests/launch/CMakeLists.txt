@@ -1,4 +1,4 @@
-add_executable(host_list_tests host_list_test.cpp moving_test.cpp)
+add_executable(host_list_tests host_list_test.cpp moving_test.cpp node_count_test.cpp)
 target_link_libraries(host_list_tests PRIVATE fdsm_launch GTest::gtest_main)
 add_test(NAME launch.host_list COMMAND host_list_tests)
 

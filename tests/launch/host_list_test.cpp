@@ -84,7 +84,7 @@ TEST(HostList, ErrorsNameTheLineAndTheCause) {
       {"n[a-c]", "neither a number nor a range"},
       {"n[0-4294967295]", "at most 8192"},
       {"n[1-999][1-999]", "at most 8192"},
-      {"b:8192", "at most 8192"},
+      {"b[1-8]:8192", "at most 65535"},
       {"$(date)", "is not a host name"},
   };
   for (const auto& [line, cause] : mistakes) {
