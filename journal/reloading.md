@@ -55,11 +55,28 @@ Before that fix and those snapshots, the median step grew by 2 to 14 ms in each 
 
 At first 1,024 pages were on their way at once, and the node mostly waited: the first step took 0.66 s. On one machine it is now 8,192.
 
+## Loads, looking backwards, and two timers
+
+Traces of the same ocean on 8 and 16 ranks showed four waits. The machine was busy, so each gain is from a trace, and not from whole runs.
+
+| change | by itself |
+| --- | --- |
+| A node that is new to the job adopts once it has loaded two pages that lay with their steward | With four, it began 0.08 to 0.13 s after the restore, against 0.15 to 0.24 at the first store |
+| It also looks backwards | The ocean's first store is to a strip at its tile's end. In one trace the node had found nothing 0.3 s after the restore; looking back, it had its tile 0.18 s after that store |
+| Stewards are asked again when a peer restarts | The launcher's question died with the old node, and was repeated after 208 ms. In one trace all stood idle for 0.1 s |
+| The engine ticks at once then | Resets began up to 42 ms late |
+| Loading pages writable | Dropped. The first step took 456 and 501 ms against 388 and 467, and later ones gained nothing that showed |
+
+Together, in three pairs in turns on 8 ranks: the first step ended 0.95, 0.91 and 0.94 s after the kill, against 1.12, 1.00 and 1.12 at 1822173.
+
+A node does not serve while it reads its log. With the quick start that takes 0.04 s at 24 MB a rank, and about 0.1 s at 160 MB. The survivors put their dirty pages by meanwhile, and the attempt needs the node as a keeper anyway.
+
+With a node lost for good and its core free, steps on 7 ranks took 1.4 to 1.8 times as long. The guest has its own core, but one thread exchanged both ranks' strips. Since ranks pass those themselves, it is [1.13](cost-of-protection.md).
+
 ## Left
 
-- The new node adopts nothing until its rank's first store, and the ocean's comes after a barrier, which waits for the survivors' loading.
-  Adopting at a run of loads would overlap the two, for an estimated 0.2 s. It would also make readers of shared tables their owners, and has not been tried.
-- Pages come back protected. Opening those that the checkpoint had changed would spare the later faults, but the new node does not know them.
+- Pages come back protected, and that is now the largest part. In one run on 8 ranks, the steps that each open a field took 48 ms with 38 or more local faults, against 37 ms with none.
+  So loading pages writable was dropped on thin evidence, and should be tried again on an idle machine. Imports are also learnt anew.
 - Each page is still a `Fetch` of its own. Packed runs might halve the first step.
 - A node gives up after 16 requests in a row that bring nothing. One survivor of seven adopted nothing, perhaps for that reason.
 - Placement across machines does not know their cores, so a free core with no slot is found only by chance.

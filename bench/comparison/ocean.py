@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
+from statistics import median
 
 from .mpi import mpirun
 from .rig import Failed, Figures, Missing, Rig, children_cpu_seconds, last_with, parse_figures, wait_figures
@@ -28,13 +29,25 @@ class Ocean:
         return [*self.problem(rig), "--checkpoint-every", self.every, "--verbose"]
 
 
+def lost_percent(steps: list[Figures]) -> float:
+    """Of the time, in pauses, slow steps and repeated ones. The machine's drift is no loss, so a step is
+    measured against the median of those around it.
+    """
+    ends = [float(step["time"]) for step in steps]
+    lengths = [later - earlier for earlier, later in zip(ends, ends[1:])]
+    usual = {step["step"]: median(lengths[max(0, at - 25):at + 26]) for at, step in enumerate(steps[1:])}
+    return 100 * (1 - sum(usual.values()) / sum(lengths)) if lengths else 0
+
+
 def measure(rig: Rig, command: list[str], on_line: Callable[[str], None] | None = None) -> Figures:
     """Waits are steps. CPU time is of the whole run, start-up included."""
     cpu_before = children_cpu_seconds()
     lines = rig.run(command, on_line, extra_time=rig.length)
-    ends = [float(figures["time"]) for figures in map(parse_figures, lines) if "step" in figures]
+    steps = [figures for figures in map(parse_figures, lines) if "step" in figures]
+    ends = [float(step["time"]) for step in steps]
     waits = wait_figures([later - earlier for earlier, later in zip(ends, ends[1:])])
-    return {**last_with("digest", lines), **waits, "cpu_s": children_cpu_seconds() - cpu_before}
+    costs = {"cpu_s": children_cpu_seconds() - cpu_before, "lost_percent": lost_percent(steps)}
+    return {**last_with("digest", lines), **waits, **costs}
 
 
 def measure_twin(rig: Rig, ocean: Ocean, command: list[str]) -> Figures:

@@ -113,7 +113,7 @@ def failure_rows() -> list[Row]:
             {"MPI, unprotected, no failure": lambda rig: ocean.on_mpi(rig, ocean.lasting(rig, "0"))},
             lead=0.85,
             at_most={"max_us": 5e6},
-            shown=("kills", "job_seconds", "every"),
+            shown=("kills", "job_seconds", "lost_percent", "every"),
         ),
         Row(
             "long-auto",
@@ -122,7 +122,7 @@ def failure_rows() -> list[Row]:
             {"fdsm": lambda rig: ocean.on_fdsm(rig, ocean.lasting(rig, "auto"))},
             {"fdsm, no checkpoints": lambda rig: ocean.on_fdsm(rig, ocean.lasting(rig, "0"))},
             lead=0.99,
-            shown=("every",),
+            shown=("lost_percent", "every"),
         ),
         restart("restart-rare", "every field changed since the checkpoint", "0", 70),
         restart("restart-each-step", "a checkpoint each step", "1", 20),

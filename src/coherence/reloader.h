@@ -56,6 +56,7 @@ class Reloader {
   /// The run of stored pages that nobody has come for.
   [[nodiscard]] msg::Regained find_orphans(Peer asker, const msg::Adopt& adopt);
   [[nodiscard]] bool is_anothers(PageId id, Peer asker);
+  /// After the steward has answered for one.
   /// None if the adoption is over.
   [[nodiscard]] std::optional<ShardId> next_shard(bool found_any, bool to_the_end);
   [[nodiscard]] std::uint64_t share() const;
