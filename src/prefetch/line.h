@@ -9,6 +9,8 @@ namespace fdsm {
 struct Line {
   /// A loop may be working on this many pages at once.
   static constexpr std::uint16_t usual_span = 8;
+  /// Ranks that keep conceding a page to each other stop short of this, or they would pass for a wavefront.
+  static constexpr std::uint8_t first_wavefront_level = 32;
 
   PageId page{};
   Access access = Access::read;
@@ -20,6 +22,7 @@ struct Line {
   bool passed_on_last = false;      ///< Another node gets it when the stretch ends, and no sooner.
   bool moves = false;               ///< With its script's drift.
   bool doubtful = false;            ///< Such pages have seldom been needed again.
+  bool guessed = false;             ///< It was fetched ahead, and the process has not been seen to need it.
   std::uint8_t trust = 0;
   std::uint8_t rest = 0;  ///< Replays in which it is left out, because it was fought over.
   std::uint8_t idle = 0;  ///< Replays in which it was here anyway.

@@ -11,6 +11,7 @@ constexpr std::size_t borrowed_lead_per_hit = 4;
 constexpr std::size_t requests_per_turn = 128;
 /// Other nodes may be waiting to hear of the meeting, or for a page that it sets free.
 constexpr std::size_t requests_on_arrival = 16;
+constexpr Duration head_start = std::chrono::microseconds{30};
 /// Where a moving line has turned out to be missing, so may those up to the next one be.
 constexpr std::uint64_t longest_hole = 12;
 /// A stretch that is this short has nothing to do while its pages come.
@@ -35,7 +36,7 @@ void Replay::begin(std::uint64_t meeting, std::uint32_t site) {
     return position && scripts_.lines()[*position].access == Access::read;
   });
   partings_.meet(std::exchange(spent_, {}));
-  turn_ = advice_.context().now;
+  met_at_ = turn_ = advice_.context().now;
   asked_in_turn_ = requests_per_turn - requests_on_arrival;
 }
 
@@ -138,7 +139,7 @@ void Replay::record(PageId page, Access access, bool faulted) {
     Line& line = scripts_.lines()[*position];
     line.now.used = line.now.used || !faulted;
   } else if (advice_.context().settings.tuning.replay && !pushed(page, access)) {
-    scripts_.add(page, access, reservations_.reached());
+    scripts_.add(page, access, reservations_.reached(), !faulted && access == Access::read);
   }
 }
 
@@ -247,7 +248,13 @@ void Replay::fetch(bool may_write) {
   const std::span<Line> lines = scripts_.lines();
   // What does not fit in memory would push out the start of the script before it was used.
   const std::size_t end = std::min<std::size_t>(lines.size(), context.settings.resident_limit / 2);
-  if (scripts_.expected() && !std::exchange(pulled_, true)) pull_copies(lines.first(end));
+  if (scripts_.expected() && !pulled_) {
+    // The news of the meeting, and the pages that it sets free, would wait for all of a long script.
+    if (lines.size() > requests_per_turn && context.now < met_at_ + head_start)
+      return void(asked_in_turn_ = requests_per_turn);
+    pulled_ = true;
+    pull_copies(lines.first(end));
+  }
   for (; replayed_ < end && fetched_ < lead && !window_.full() && asked_in_turn_ < requests_per_turn;
        ++replayed_)
     fetch(replayed_, may_write);

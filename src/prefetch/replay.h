@@ -86,6 +86,7 @@ class Replay {
   Duration began_{};  ///< By the pace's clock.
   Time resumed_at_ = never;
   Time charged_to_{};  ///< The script has been blamed for keeping others waiting until then.
+  Time met_at_{};
   Time turn_{};
   std::size_t asked_in_turn_ = 0;
 };

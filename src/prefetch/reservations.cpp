@@ -219,8 +219,8 @@ Time Reservations::yield(std::size_t position, const Rival& rival) {
 
 // A rival that is ahead here will be ahead at its next pages too. It would wait a round trip for each.
 void Reservations::concede(std::size_t position, std::size_t rival, std::uint32_t theirs, bool all) {
-  const auto level =
-      static_cast<std::uint8_t>(std::min<std::uint32_t>((theirs >> level_shift) + 1, UINT8_MAX));
+  auto level = static_cast<std::uint8_t>(theirs >> level_shift);
+  if (level != Line::first_wavefront_level - 1 && level != UINT8_MAX) ++level;
   lines_[position].level = std::max(lines_[position].level, level);
   if (!all) return;
   level_after_.at(rival) = level;

@@ -29,7 +29,8 @@ constexpr std::size_t tolerated_disorder = 8;
 constexpr std::uint32_t longest_audition_pause = 1024;
 
 std::uint8_t rising_level(NodeId node) {
-  return static_cast<std::uint8_t>(1 + std::min<std::uint32_t>(raw(node), UINT8_MAX - 1));
+  return static_cast<std::uint8_t>(
+      std::min<std::uint32_t>(Line::first_wavefront_level + raw(node), UINT8_MAX));
 }
 
 }  // namespace
@@ -86,7 +87,7 @@ void Scripts::end_audition(Script& script) {
   if (script.audition) script.audition_pause = std::min(4 * script.audition_pause, longest_audition_pause);
 }
 
-void Scripts::add(PageId page, Access access, std::size_t reached) {
+void Scripts::add(PageId page, Access access, std::size_t reached, bool guessed) {
   if (novel_.size() >= longest_script || sites_[site_].trust.suspended()) return;
   if (access == Access::write &&
       !novel_stores_.emplace(page, static_cast<std::uint32_t>(novel_.size())).second)
@@ -94,6 +95,7 @@ void Scripts::add(PageId page, Access access, std::size_t reached) {
   novel_.push_back({.page = page,
                     .access = access,
                     .doubtful = recurrence_ < 0,
+                    .guessed = guessed,
                     .until_test = static_cast<std::uint16_t>(random_() % first_tests),
                     .now = {.place = audition_ ? ++faults_ : static_cast<std::uint32_t>(2 * reached)}});
 }
@@ -153,7 +155,7 @@ bool Scripts::revise(Line& line) {
     --line.rest;
   }
   if (needed) {
-    line.doubtful = false;
+    line.doubtful = line.guessed = false;
     line.trust = std::min<std::uint8_t>(line.trust + 1, highest_trust);
     // Lines that move may be wrong all at once, however long they have been right.
     const unsigned pause = line.moves ? 2 * first_tests : 4U << 2 * line.trust;
@@ -167,17 +169,22 @@ bool Scripts::revise(Line& line) {
   return line.idle <= (line.trust == 0 ? longest_unproved_idle : longest_idle);
 }
 
+// A stream runs over the gaps in what is read, so a wrong guess says nothing against a page that has faulted.
 void Scripts::refute_neighbours() {
   const auto judged = [](const Line& line) { return line.needed() || line.now.loaded || line.now.absent; };
   const auto idle = [](const Line& line) { return line.now.absent && !line.needed() && !line.now.loaded; };
   if (std::ranges::count_if(lines(), idle) < 2) return;
-  std::vector<std::pair<std::int64_t, bool>> verdicts;
+  std::vector<std::pair<std::int64_t, bool>> all;
+  std::vector<std::pair<std::int64_t, bool>> on_known;
   for (const Line& line : lines()) {
-    if (judged(line)) verdicts.emplace_back(raw(line.page), idle(line));
+    if (judged(line)) all.emplace_back(raw(line.page), idle(line));
+    if (judged(line) && (!line.guessed || !idle(line))) on_known.push_back(all.back());
   }
-  std::ranges::sort(verdicts);
+  std::ranges::sort(all);
+  std::ranges::sort(on_known);
   for (Line& line : lines()) {
-    if (judged(line)) continue;
+    const auto& verdicts = line.guessed ? all : on_known;
+    if (judged(line) || verdicts.empty()) continue;
     const auto page = static_cast<std::int64_t>(raw(line.page));
     auto nearest = std::ranges::lower_bound(verdicts, std::pair(page, false));
     if (nearest == verdicts.end() ||

@@ -55,7 +55,7 @@ class Scripts {
   /// begun, after a call of `stop`.
   bool recognise(PageId page, Access access, const std::function<void()>& stop = [] {});
   /// The process needs a page that the script lacks, after its first `reached` lines.
-  void add(PageId page, Access access, std::size_t reached);
+  void add(PageId page, Access access, std::size_t reached, bool guessed = false);
   /// The process has faulted on that line, after its first `reached` ones.
   void place(std::size_t position, std::size_t reached);
   /// That line belongs after the first `reached` ones.

@@ -108,6 +108,26 @@ TEST(Scripts, TwoArraysThatAreSwappedAndALoopInBetweenAreEachExpectedInTurn) {
   }
 }
 
+TEST(Scripts, WrongGuessesRefuteOnlyTheGuessesBesideThem) {
+  Scripts scripts{100};
+  scripts.begin(1);
+  for (const std::uint64_t page : {0, 1, 2, 3, 4, 40}) scripts.add(PageId{page}, Access::read, 0, page < 3);
+  scripts.end();
+  scripts.begin(1);
+  for (const std::size_t position : {0, 1}) scripts.lines()[position].now.absent = true;
+  scripts.lines()[5].now.faults = 1;
+  scripts.end();
+  scripts.begin(1);
+  EXPECT_FALSE(scripts.position(PageId{2}, Access::read));
+  EXPECT_TRUE(scripts.position(PageId{3}, Access::read));
+}
+
+TEST(Scripts, ARivalThatHasConcededNowAndThenLeadsNoWavefront) {
+  Scripts scripts{100};
+  for (std::uint32_t level = 0; level < Line::first_wavefront_level; ++level)
+    EXPECT_FALSE(scripts.join_wavefront(NodeId{2}, NodeId{3}, level));
+}
+
 TEST(Streams, AWriterOvershootsItsArrayByLessEachTime) {
   constexpr std::int64_t end = 100;
   Streams streams;
