@@ -50,6 +50,41 @@ ms a step, in three rounds in turns on an idle machine: the median of steps 15 t
 | Send the pages that are packed ahead | The last commit waited behind them, so steps took 100 and 350 ms by turns: a mean of 236 to 242 ms, against 192 to 227 |
 | `PageWatcher` | It stays. It is the one way by which the exchange's learner hears of an invalidation |
 
+## Where it stands
+
+**Both floors are missed, and the gain does not survive ranks that pass their own strips.** Steps an hour over 40 steps of `bench/compare`, in turns on an idle machine:
+
+| | blocking | overlapped |
+| --- | --- | --- |
+| 1822173 | 12,934, 12,481, 12,662 | 18,735, 15,780, 17,003 |
+| 53438c6, which has early saves and direct strips, with a window of an eighth of a lease | 12,208, 12,738, 13,727 | 13,960, 14,369, 15,518 |
+| The same with `--tune direct=false` | Not run | 15,741, 15,445, 16,207 |
+| The protected twin | 20,207, 19,845, 18,434 | |
+
+Before direct strips, on a busy machine, 9b97c40 took 226 and 234 ms a blocking step against 1822173's 358 and 297. Overlapped it took 260 and 203 against 313 and 208, so packing ahead has shown no sure gain.
+The cause of the loss is not established. In two of four traced steps the exchange outlasted the early saves, and the disk stood idle for 20 to 50 ms before the cut.
+
+A saved page still takes about 5 µs of the three disk threads. The nodes' main threads take at most 14 µs, with their part in the exchange, on a busy machine. The probe needs 8 in all.
+
+## Background saves
+
+Six hosts in network namespaces, each on 1 Gbit/s, with an overlapped checkpoint every 25 steps of about 120 ms. One run each.
+
+| bulk that may be unread, in an exchange; in a lull | the next step, ms | the next checkpoint's call, ms |
+| --- | --- | --- |
+| 128 KB; 2 MB | 735, 873 | 41 |
+| None; 2 MB, on a busier machine with steps of 210 ms | 314 | 96 |
+| **None; 256 KB** | 246 | 324 |
+| None; 64 KB | 152 | 303 |
+
+So `bulk_window` stays. The wait ends after eight leases, since a job may have no lulls. With a checkpoint each step it left the links idle, and took 640 ms a step against 570, so frequent checkpoints do not wait.
+Nor do those of `fdsm_step`, which would take the wait for their cost. **Both still slow the exchange.**
+
+## Memory
+
+Unpaid extents and lent pages could each reach the dirty limit. Now a page that finds no room for its debt is saved before it leaves. With 240 MB of noise a rank, all read by a neighbour, a node's peak went from between 365 and 391 MB to between 361 and 373.
+The manual's sum is about 360. With the wider window and no reader it was 355 to 365 MB, so the window now widens only while debts and snapshots take under half of their limit. The ocean with 1.6 GB a rank took 318 to 365 MB.
+
 ## Fewer bytes
 
 Bytes for a page of the ocean's sea, computed from its fields at step 20. None was built: each needs a new stored form, and the larger gains need a coder that is several times slower.

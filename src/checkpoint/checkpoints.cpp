@@ -123,6 +123,12 @@ Task Checkpoints::save(std::uint64_t step, Saving saving, bool stops) {
   const bool waits = saving != Saving::overlapped || context_.stopping();
   hastened_ = saving != Saving::overlapped;
   if (saving == Saving::overlapped) context_.begun = {restore_, context_.era.checkpoint + 1};
+  // The pacer takes a checkpoint's time for its cost, and would answer a slow one with a far longer gap.
+  constexpr int leases_to_wait_for_lulls = 8;
+  // If checkpoints keep the links busy, a pause only puts the next one off.
+  const bool frequent = context_.now - replicated_at_ < 2 * context_.settings.lease;
+  const int leases = waits || frequent || pacer_.started() ? 0 : leases_to_wait_for_lulls;
+  context_.bulk_waits_until = context_.now + leases * context_.settings.lease;
   write_back_.answer = {};
   write_back_.start(commit(step, saving, purpose_, stops));
   while (waits && write_back_.busy()) co_await call_.pause();
@@ -131,6 +137,7 @@ Task Checkpoints::save(std::uint64_t step, Saving saving, bool stops) {
 // The leader comes to the last meeting once it has committed, so that tells the others.
 Task Checkpoints::commit(std::uint64_t step, Saving saving, Purpose purpose, bool stops) {
   co_await write_back_.replicate(saving);
+  replicated_at_ = context_.now;
   if (leads()) {
     while (!meetings_.others_have_come(Lane::background)) co_await write_back_.pause();
     job::Commit commit{.attempt = context_.attempt,

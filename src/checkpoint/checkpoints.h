@@ -83,6 +83,7 @@ class Checkpoints {
   Purpose purpose_;
   Procedure call_{shared_};        ///< What the ranks wait for.
   Procedure write_back_{shared_};  ///< From the cut to the commit.
+  Time replicated_at_{};
   bool hastened_ = false;
 };
 

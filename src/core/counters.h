@@ -43,6 +43,7 @@ namespace fdsm {
   X(pages_in_extents, "Page versions packed straight from the block, in runs")                     \
   X(early_saves, "Those of them packed ahead of their checkpoint")                                 \
   X(early_saves_wasted, "Pages that changed again between an early save and its checkpoint")       \
+  X(bulk_waits, "Times that background saves waited for a lull in other messages")                 \
   X(saves_hedged, "Saves also sent to the other keepers")                                          \
   X(saves_kept, "Page versions stored as a keeper")                                                \
   X(saves_refused, "Saves refused from a fenced generation")                                       \

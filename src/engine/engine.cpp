@@ -68,6 +68,7 @@ struct Engine::Parts {
   std::vector<Batch> batches;
   std::vector<std::variant<Invocation, Fault, std::function<void()>>> inputs;
   Time next_tick{};
+  bool ranks_have_met = false;               ///< Without this node, since the last turn.
   std::optional<std::uint64_t> last_stores;  ///< A mark for Frames::saved().
   std::optional<Answer> others_saved;
 
@@ -179,6 +180,7 @@ struct Engine::Parts {
 
   void turn() {
     links.begin_turn();
+    if (std::exchange(ranks_have_met, false)) links.note_ranks_traffic();
     coherence.begin_turn();
     for (Batch& batch : batches) links.receive(std::move(batch));
     batches.clear();
@@ -381,6 +383,7 @@ const Counters& Engine::counters() const { return parts_->context.counters; }
 void Engine::count_board_meetings(std::uint64_t more) {
   parts_->context.counters.barriers += more;
   parts_->context.counters.board_meetings += more;
+  parts_->ranks_have_met = true;
 }
 
 std::vector<Contention> Engine::take_contention(std::size_t most) {

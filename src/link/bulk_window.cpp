@@ -15,7 +15,13 @@ std::size_t BulkWindow::room() {
     bytes_ -= parcels_.front().bytes;
 
   const Time widens_at = urgent_at_ + lull + 4 * context_.round_trip;
-  const std::size_t limit = context_.now < widens_at ? narrow : wide;
+  const bool waits = context_.now < context_.bulk_waits_until;
+  if (waits && context_.now < widens_at) {
+    ++context_.counters.bulk_waits;
+    context_.wake_at(std::min(widens_at, context_.bulk_waits_until));
+    return 0;
+  }
+  const std::size_t limit = context_.now < widens_at ? narrow : waits ? modest : wide;
   if (bytes_ < limit) return limit - bytes_;
   context_.wake_at(std::min(parcels_.front().sent_at + life, limit == narrow ? widens_at : never));
   return 0;

@@ -11,6 +11,8 @@ namespace fdsm {
 class BulkWindow {
  public:
   static constexpr std::size_t narrow = 128 << 10;
+  /// For bulk that waits for lulls. The next exchange may find all of it still on its way.
+  static constexpr std::size_t modest = 256 << 10;
   static constexpr std::size_t wide = 2 << 20;
 
   explicit BulkWindow(Context& context) : context_(context) {}

@@ -51,6 +51,8 @@ class Links {
   /// About how many bytes of bulk may be posted now without holding up other messages. If none, a turn comes
   /// when there is room again.
   [[nodiscard]] std::size_t room_for_bulk() { return bulk_window_.room(); }
+  /// Ranks have met without this node, on the same network.
+  void note_ranks_traffic() { bulk_window_.note_urgent_traffic(); }
   /// Keeps heartbeats going with that node for the next while.
   void keep_in_touch(NodeId node);
   /// Asks for a sign of life now.

@@ -89,6 +89,17 @@ TEST_F(TwoLinks, BulkHasAWideWindowWhileNothingElseMoves) {
   EXPECT_NEAR(fill_window(), BulkWindow::wide, 2 * page_size);
 }
 
+TEST_F(TwoLinks, BulkThatCanWaitLeavesOnlyInLullsUntilItsTimeIsUp) {
+  one.context.bulk_waits_until = one.context.now + 1s;
+  one.links.send(other.context.self, msg::Dropped{});
+  EXPECT_EQ(fill_window(), 0);
+  one.context.now += 500ms;
+  EXPECT_NEAR(fill_window(), BulkWindow::modest, 2 * page_size);
+  one.context.now += 500ms;
+  one.links.send(other.context.self, msg::Dropped{});
+  EXPECT_NEAR(fill_window(), BulkWindow::narrow, 2 * page_size);
+}
+
 /// Mostly alike but for what a sequel has, so that runs form and break.
 Message about_a_page(Random& random, std::uint64_t kind) {
   const auto any = [&] { return random.below(1000); };
