@@ -83,7 +83,7 @@ Nor do those of `fdsm_step`, which would take the wait for their cost. **Both st
 ## Memory
 
 Unpaid extents and lent pages could each reach the dirty limit. Now a page that finds no room for its debt is saved before it leaves. With 240 MB of noise a rank, all read by a neighbour, a node's peak went from between 365 and 391 MB to between 361 and 373.
-The manual's sum is about 360. With the wider window and no reader it was 355 to 365 MB, so the window now widens only while debts and snapshots take under half of their limit. The ocean with 1.6 GB a rank took 318 to 365 MB.
+The manual's sum is about 360. With the wider window and no reader it was 355 to 365 MB, so the window now widens only while debts and snapshots take under half of their limit. The two cases then took 344 to 367 and 338 to 347 MB, so **the first is still up to 2% over**. The ocean with 1.6 GB a rank took 318 to 365 MB.
 
 ## Fewer bytes
 
