@@ -77,6 +77,8 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Couriers](couriers.md) | current |
 | [One rule for routes, and the late answers](routes.md) | current |
 | [Overload](overload.md) | current |
+| [Readers of many shards go by their keepers' lists](lists.md) | current |
+| [A restore skips the shards that nobody has written](skipped-restores.md) | current |
 | [Resetting shards that everyone uses](crowd-resets.md) | current |
 | [Shortening the wait after a failure](recovery-time.md) | current |
 | [A node's memory](memory.md) | current |

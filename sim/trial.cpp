@@ -49,6 +49,7 @@ Settings choose_settings(Random& random, std::size_t hosts) {
   settings.meetings_a_lap = random.one_of<std::uint64_t>({1, 1, 2, 8});
   settings.longest_run = random.one_of<std::size_t>({1, 2, 3, 16, 16});
   settings.run_pages_a_turn = random.one_of<std::size_t>({1, 4, 96});
+  settings.expect_writers_back = random.percent(30);
   settings.registered_reads = random.one_of<std::size_t>({0, 0, 1, 32});
   settings.leases_before_rest = random.one_of({0.02, 0.2, 1.0, 16.0});
   return settings;

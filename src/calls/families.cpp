@@ -149,22 +149,23 @@ bool Families::undoes(const Rewind& last, const Save& save) {
          (last.checkpoint <= save.interval || last.number > save.restore.number + 1);
 }
 
-// A restore has not ended until every shard has run it, so any one can vouch for the others.
+// A restore has not ended until every writer has heard of it, so any one's lease can vouch for all shards.
 std::optional<Rewind> Families::last_restore() {
   const std::uint32_t shards = context_.layout.shards();
-  Rewind last;
+  Rewind last = context_.era.skipped;
   bool vouched = false;
   for (std::uint32_t index = 0; index < shards; ++index) {
     const Tenancy* tenancy = tenancies_.find(ShardId{index});
     if (tenancy == nullptr) continue;
     if (tenancy->view.rewind.number > last.number) last = tenancy->view.rewind;
-    vouched = vouched || (tenancy->state == Tenancy::State::active && tenancy->expiry > context_.now);
+    vouched = vouched ||
+              (tenancy->writer && tenancy->state == Tenancy::State::active && tenancy->expiry > context_.now);
   }
   if (vouched) return last;
   // By turns, since that one may be out of reach too.
   const auto turn = static_cast<std::uint64_t>((context_.now - context_.started) / context_.lease_over(8));
   const ShardId next{static_cast<std::uint32_t>(scramble(turn) % shards)};
-  if (tenancies_.obtain(next, false) != nullptr) static_cast<void>(tenancies_.leased(next));
+  if (tenancies_.obtain(next, true) != nullptr) static_cast<void>(tenancies_.leased(next));
   return std::nullopt;
 }
 

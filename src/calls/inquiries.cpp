@@ -68,7 +68,8 @@ void Inquiries::cancel(CallId call) { inquiries_.erase(call); }
 
 void Inquiries::on(Peer from, const msg::Standing& standing) {
   for (auto& [call, inquiry] : inquiries_) {
-    if (!inquiry.unanswered.contains(standing.shard) || standing.view.rewind.number < inquiry.rewind.number)
+    if (!inquiry.unanswered.contains(standing.shard) ||
+        std::max(standing.view.rewind.number, standing.skipped) < inquiry.rewind.number)
       continue;
     switch (inquiry.kind) {
       case Inquiry::Kind::restore:

@@ -55,6 +55,7 @@ namespace fdsm {
   X(replacements, "Those of them that replaced a keeper")                                          \
   X(writers_seated, "Replacements that gave an empty shard's first writer a seat")                 \
   X(joint_resets, "Those of them that took up a replacement cut short")                            \
+  X(resets_skipped, "Restores that needed no reset of a shard, as its steward")                    \
   X(recalls, "Tenancies given up for a reset")                                                     \
   X(lists_sent, "Lists of shards sent as a keeper, to readers that do not register")               \
   X(listed_recalls, "Tenancies given up because their shards left such a list")                    \

@@ -81,6 +81,8 @@ struct Settings {
   /// Among more than `direct_peers` hosts, it stops renewing a shard that has had no fault for so many
   /// leases.
   double leases_before_rest = 16;
+  /// A restore also resets unchanged shards that the last attempt wrote, so that their writers need not wait.
+  bool expect_writers_back = true;
   /// A node starts no reset that can wait while those that it runs have this many versions to go through.
   std::size_t versions_in_resets = 32768;
   /// Smaller shards, in pages, are not worth a reset that seats their writer.

@@ -133,6 +133,20 @@ struct Arrangement {
   }
 };
 
+/// Restore number `number` puts the block back to `checkpoint`. Checkpoint zero is a block of zeros.
+struct Rewind {
+  /// As `changes`: storage format 3 or earlier took the checkpoint, and it may have cut any lock's section.
+  static constexpr std::uint32_t cut_anywhere = 0xffff'ffff;
+
+  std::uint32_t number = 0;
+  std::uint32_t checkpoint = 0;
+  /// Only from storage formats 3 and 4: the one that lent afterwards, to anybody. While it is above
+  /// Era::settled, the shard's pages may be older than an outsider has read, and are refused.
+  std::uint32_t attempt = 0;
+  std::uint32_t changes = 0;  ///< As in BlockState, when the checkpoint was taken.
+  bool operator==(const Rewind&) const = default;
+};
+
 /// What every node must learn about the job before it acts on anything that came after. Each field only
 /// rises, and every batch carries all of them.
 struct Era {
@@ -146,27 +160,14 @@ struct Era {
   Pin pin;
   BlockState block;
   Arrangement arrangement{0, 0};  ///< Not stored, since it concerns only running programs.
-  std::uint32_t rewound = 0;      ///< The last restore that no shard has yet to run. Not stored either.
-  std::uint32_t stopping = 0;     ///< The last attempt that was to stop at its next checkpoint. Nor is this.
+  std::uint32_t rewound = 0;   ///< The last restore that every shard has run or skipped. Not stored either.
+  std::uint32_t stopping = 0;  ///< The last attempt that was to stop at its next checkpoint. Nor is this.
+  Rewind skipped;              ///< The last restore that some shard may have left to its next reset.
   bool operator==(const Era&) const = default;
 
   [[nodiscard]] bool closed_to_outsiders() const {
     return exclusive % 2 == 1 || !why_not(BlockUse::write, block.now).empty();
   }
-};
-
-/// Restore number `number` puts the block back to `checkpoint`. Checkpoint zero is a block of zeros.
-struct Rewind {
-  /// As `changes`: storage format 3 or earlier took the checkpoint, and it may have cut any lock's section.
-  static constexpr std::uint32_t cut_anywhere = 0xffff'ffff;
-
-  std::uint32_t number = 0;
-  std::uint32_t checkpoint = 0;
-  /// Only from storage formats 3 and 4: the one that lent afterwards, to anybody. While it is above
-  /// Era::settled, the shard's pages may be older than an outsider has read, and are refused.
-  std::uint32_t attempt = 0;
-  std::uint32_t changes = 0;  ///< As in BlockState, when the checkpoint was taken.
-  bool operator==(const Rewind&) const = default;
 };
 
 /// A keeper's place in a shard, held since the reset that gave it.

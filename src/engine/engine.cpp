@@ -35,7 +35,7 @@ struct Engine::Parts {
   Directory directory{context};
   Finder finder{context, links, directory};
   Keeper keeper;
-  Steward steward{context, links, directory, finder, keeper};
+  Steward steward{context, links, directory, finder, keeper, tenancies};
   Tenancies tenancies{context, links, directory, finder};
   Saver saver{context, links, tenancies};
   Meetings meetings{context, links};

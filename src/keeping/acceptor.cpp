@@ -67,7 +67,8 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
   const Duration idle = now - std::max(kept.promised_at, kept.saved_at);
 
   // If that loss has ended the tenant's attempt, the next one's restore would only wait for its saves.
-  const bool restores = kept.wanted.number > kept.served.rewind.number || (remind && misses_a_writer(kept));
+  const bool restores = kept.wanted.number > kept.served.rewind.number || context_.behind(kept.served) ||
+                        (remind && misses_a_writer(kept));
 
   const auto too_slow = [&](NodeId node) {
     const Duration limit = lease + links_.patience(node, kept.promised_at);

@@ -83,6 +83,9 @@ void Keeper::follow_view(ShardId id) {
   }
   kept.tenants.clear();
   subscribers_.list(id, Generation{});
+  const bool new_attempt = view.rewind.number > kept.served.rewind.number && kept.served.opened &&
+                           context_.era.started > context_.era.ended;
+  if (new_attempt || !context_.settings.expect_writers_back) kept.written = false;
   kept.served = view;
   kept.served_since = context_.now;
   kept.drained = kept.steward_unreachable = false;
@@ -154,6 +157,16 @@ void Keeper::on(Peer from, const msg::Register& request) {
   if (request.writer && from != view.steward && shard(request.shard).bars.barred(from.node, context_.now)) {
     ++context_.counters.writers_barred;
     return;
+  }
+
+  if (KeptShard& kept = shard(request.shard); request.writer && from != view.steward) {
+    // This keeper may have told a restore that nobody will write.
+    if (!kept.written && context_.behind(view)) {
+      kept.reset_demanded = true;
+      if (!request.bound) kept.applicants[from] = request;
+      return first_writer_(request.shard);
+    }
+    kept.written = true;
   }
 
   // Each restart of a reader leaves entries here, at owners and in copy sets, which only a reset clears.
@@ -355,6 +368,7 @@ bool Keeper::on(Peer from, const msg::Save& save) {
   // A repeat is no progress, and must not hold up a recall.
   if (kept.shelf.store(save.extent)) kept.saved_at = context_.now;
   for (const ExtentPage& saved : save.extent.pages) saves.push_back({save.number, saved.page, saved.version});
+  kept.written = true;
   context_.counters.saves_kept += save.extent.pages.size();
   const msg::Saved answer{from.incarnation, save.number};
   replies_.push_back({ticket_, from.node, answer, context_.now});

@@ -56,6 +56,8 @@ struct KeptShard {
   boost::container::flat_map<Peer, msg::Register> applicants;  ///< or to be registered in it.
 
   Bars bars;
+  /// It may have had a save, or a writer beside its steward, in this generation or the job's last attempt.
+  bool written = true;
   bool reset_demanded = false;
   bool lost_bytes = false;  ///< Since its last report.
   Time repair_due = never;  ///< If a copy is still damaged by then, it has lost them.
@@ -87,7 +89,7 @@ class Keeper {
   /// Stores it if this keeper's own copy is damaged.
   void take(const msg::Fetched& fetched);
 
-  /// Told when a rank that seeks a seat registers to write a shard that holds nothing yet.
+  /// Told when a writer comes to a shard that has skipped a restore, or that holds nothing and could seat it.
   void on_first_writer(std::function<void(ShardId)> follower) { first_writer_ = std::move(follower); }
 
   void committed(std::uint64_t ticket);

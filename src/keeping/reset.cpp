@@ -370,6 +370,7 @@ void Reset::try_choosing() {
     if (member.counts || member.recalled.intact) memories[seat] = view_.seats[seat].since;
     if (member.sealed->recorded.generation > highest.generation) highest = member.sealed->recorded;
   }
+  if (context_.era.skipped.number > wanted_.number) wanted_ = context_.era.skipped;
   view_.unanimous = cold_ ? view_.generation : highest.unanimous;
   const std::vector<Chosen> versions =
       choose_versions(context_.layout, context_.era, reports, wanted_, view_.rewind, memories);

@@ -34,8 +34,14 @@ Duration replace_after(const Context& context, ShardId shard) {
 
 }  // namespace
 
-Steward::Steward(Context& context, Links& links, Directory& directory, Finder& finder, Keeper& keeper)
-    : context_(context), links_(links), directory_(directory), finder_(finder), keeper_(keeper) {
+Steward::Steward(Context& context, Links& links, Directory& directory, Finder& finder, Keeper& keeper,
+                 const Tenancies& tenancies)
+    : context_(context),
+      links_(links),
+      directory_(directory),
+      finder_(finder),
+      keeper_(keeper),
+      skips_(context, links, directory, keeper, tenancies) {
   keeper.on_first_writer([this](ShardId shard) {
     if (directory_.view(shard).steward != context_.self) return;
     watches_[shard].seating_until = context_.now + context_.timing.reply;
@@ -412,10 +418,13 @@ void Steward::on(Peer from, const msg::Inquire& inquiry) {
   if (kept == nullptr || !seat_of(view.seats, context_.self.node)) {
     return links_.post(from.node, msg::Opened{shard, view});
   }
-  if (inquiry.rewind.number > kept->wanted.number) {
-    kept->wanted = inquiry.rewind;
-    notice(shard);
-  }
+  const Skips::Verdict verdict = view.rewind.number < inquiry.rewind.number
+                                     ? skips_.judge(shard, inquiry.rewind, from.node)
+                                     : Skips::Verdict::reset;
+  if (verdict == Skips::Verdict::skipped)
+    return links_.post(from.node,
+                       msg::Standing{.shard = shard, .view = view, .skipped = inquiry.rewind.number});
+  if (verdict == Skips::Verdict::reset) want(shard, inquiry.rewind);
   if (!(keeper_.serving(shard) || keeper_.refilling(shard)) || view.rewind.number < inquiry.rewind.number) {
     kept->waiting.insert(from.node);
     // Going by seats that have long been replaced, the sender could take the shard for lost.
@@ -440,6 +449,22 @@ void Steward::on(Peer from, const msg::Inquire& inquiry) {
                 [&](Peer peer) { return !links_.can_keep(peer.node) || links_.superseded(peer); });
   if (inquiry.spread != Time{}) return keeper_.witness_era(shard, from.node, std::move(standing));
   links_.post(from.node, std::move(standing));
+}
+
+void Steward::want(ShardId shard, const Rewind& restore) {
+  KeptShard& kept = *keeper_.find(shard);
+  if (restore.number <= kept.wanted.number) return;
+  kept.wanted = restore;
+  notice(shard);
+}
+
+void Steward::on(Peer from, const msg::Skip& skip) {
+  if (!skips_.take(from, skip)) want(skip.shard, skip.restore);
+}
+
+void Steward::on(Peer from, const msg::Skipped& answer) {
+  for (const NodeId asker : skips_.take(from, answer))
+    on(links_.peer(asker), msg::Inquire{answer.shard, answer.restore});
 }
 
 Reset* Steward::reset_of(ShardId shard) {

@@ -3,15 +3,19 @@
 
 #include "keeping/keeper.h"
 #include "keeping/reset.h"
+#include "keeping/skips.h"
 
 namespace fdsm {
 
 class Steward {
  public:
-  Steward(Context& context, Links& links, Directory& directory, Finder& finder, Keeper& keeper);
+  Steward(Context& context, Links& links, Directory& directory, Finder& finder, Keeper& keeper,
+          const Tenancies& tenancies);
 
   void on(Peer from, const msg::Complain& complaint);
   void on(Peer from, const msg::Inquire& inquiry);
+  void on(Peer from, const msg::Skip& skip);
+  void on(Peer from, const msg::Skipped& answer);
   void on(Peer from, const msg::Recalled& recalled);
   void on(Peer from, msg::Sealed sealed);
   void on(Peer from, const msg::Accepted& accepted);
@@ -64,6 +68,7 @@ class Steward {
   void make_known(const msg::Awaiting& obstacle, Watch& watch);
   /// Tells every host of the seats that have moved.
   void announce();
+  void want(ShardId shard, const Rewind& restore);
   Reset* reset_of(ShardId shard);
 
   Context& context_;
@@ -71,6 +76,7 @@ class Steward {
   Directory& directory_;
   Finder& finder_;
   Keeper& keeper_;
+  Skips skips_;
   std::map<ShardId, Watch> watches_;
   boost::container::flat_set<ShardId> noticed_;
   ShardId last_looked_at_{};

@@ -110,6 +110,19 @@ void Tenancies::await(ShardId shard, Tenancy& tenancy) {
 }
 
 const Tenancy* Tenancies::obtain(ShardId shard, bool writer) {
+  const Tenancy* granted = apply_for(shard, writer);
+  Tenancy& tenancy = *tenancies_[raw(shard)];
+  if (!writer || tenancy.writes) return granted;
+  // Keepers turn other writers away from a shard that has skipped a restore, but this one has registered.
+  if (tenancy.view.steward == context_.self && tenancy.view.opened && context_.behind(tenancy.view)) {
+    if (tenancy.state == State::active || !tenancy.bound()) outdated_.insert(shard);
+    return nullptr;
+  }
+  tenancy.writes = true;
+  return granted;
+}
+
+const Tenancy* Tenancies::apply_for(ShardId shard, bool writer) {
   auto& tenancy = tenancies_[raw(shard)];
   bool changed = !tenancy;
   if (changed) begin(shard, writer);
@@ -163,7 +176,7 @@ void Tenancies::follow_view(ShardId shard) {
       end(shard);
     }
   }
-  if (view.opened && view.steward == context_.self) obtain(shard, true);
+  if (view.opened && view.steward == context_.self) apply_for(shard, true);
 }
 
 bool Tenancies::supported(const Tenancy& tenancy, std::size_t seat) const {
@@ -316,7 +329,8 @@ void Tenancies::ask_again(ShardId shard, NodeId keeper) {
 }
 
 bool Tenancies::advance() {
-  bool worked = false;
+  bool worked = !outdated_.empty();
+  for (const ShardId shard : std::exchange(outdated_, {})) vacate(shard);
   if (std::exchange(clock_ran_until_, links_.clock_ran_until()) != links_.clock_ran_until()) {
     for (const ShardId shard : std::exchange(unwitnessed_, {})) unchecked_.insert(shard);
   }

@@ -32,6 +32,7 @@ struct Tenancy {
   std::uint64_t number = 0;
   bool listed = false;  ///< It reads by the keepers' lists, and registers only once it wants to write.
   bool wants_to_write = false;
+  bool writes = false;  ///< For its own programs, and not only because it is the steward.
   std::uint32_t wanted_attempt = 0;
   bool seeks_seat = false;
   bool writer = false;  ///< Three keepers know it as one, with ranks of `attempt`.
@@ -115,6 +116,7 @@ class Tenancies {
 
  private:
   void begin(ShardId shard, bool writer);
+  const Tenancy* apply_for(ShardId shard, bool writer);
   /// This node seems to read all over the block.
   [[nodiscard]] bool roams() const;
   void consider_resting(ShardId shard, Tenancy& tenancy);
@@ -148,6 +150,7 @@ class Tenancies {
   Rewind ending_after_;                ///< Of the tenancy that is being forfeited.
   boost::container::flat_set<ShardId> shards_;
   boost::container::flat_set<ShardId> vacating_;
+  boost::container::flat_set<ShardId> outdated_;     ///< To be vacated once no occupant is at work.
   boost::container::flat_set<ShardId> unchecked_;    ///< Against the lists that are here already.
   boost::container::flat_set<ShardId> unwitnessed_;  ///< Some keeper's promise did not count yet.
   Time clock_ran_until_{};                           ///< When those were last reviewed.

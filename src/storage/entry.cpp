@@ -71,7 +71,7 @@ void fields(auto& archive, Is<View> auto& value) {
 void fields(auto& archive, Is<Era> auto& value) {
   [[maybe_unused]] auto& [ended, checkpoint, exclusive, informed, started_is_in_seals, lender_is_in_the_tail,
                           settled_too, pin_too, block_ends_a_seal, arrangement_is_not_stored, nor_is_rewound,
-                          nor_is_stopping] = value;
+                          nor_is_stopping, skipped_follows_the_starts] = value;
   archive(ended, checkpoint, exclusive, informed);
 }
 void fields(auto& archive, Is<Record> auto& value) {
@@ -174,7 +174,9 @@ void encode_seal(const Seal& seal, std::vector<std::byte>& entry) {
   writer(Kind::seal, seal.shard, seal.sealed);
   tail(writer, seal);
   writer(seal.era.block);
-  if (!seal.starts.empty()) writer(seal.starts);
+  const Rewind& skipped = seal.era.skipped;
+  if (!seal.starts.empty() || skipped.number != 0) writer(seal.starts);
+  if (skipped.number != 0) writer(skipped, skipped.changes);
 }
 
 void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& entry) {
@@ -236,6 +238,7 @@ Seal decode_seal(std::span<const std::byte> entry) {
   if (!reader.rest().empty()) tail(reader, seal);
   if (!reader.rest().empty()) reader(seal.era.block);
   if (!reader.rest().empty()) reader(seal.starts);
+  if (!reader.rest().empty()) reader(seal.era.skipped, seal.era.skipped.changes);
   return seal;
 }
 

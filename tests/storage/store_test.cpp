@@ -257,7 +257,7 @@ TEST_F(InFolder, AnOlderLogKeepsAllThatLayWhereItsRingGoes) {
 }
 
 TEST_F(InFolder, ASealKeepsTheStateOfTheBlock) {
-  const Era era{.checkpoint = 4, .block = {7, Block::loading}};
+  const Era era{.checkpoint = 4, .block = {7, Block::loading}, .skipped = {5, 4, 0, 6}};
   {
     const auto store = start().store;
     store->put_seal(ShardId{1}, Generation{3}, era, {});

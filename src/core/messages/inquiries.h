@@ -23,6 +23,7 @@ struct Standing {
   std::vector<Peer> present;     ///< The keepers that it believes healthy.
   Time spread{};                 ///< As in the question.
   std::vector<PageId> copyless;  ///< From the steward, as in Health.
+  std::uint32_t skipped = 0;  ///< The restore that was asked about, if the shard is as that would leave it.
 };
 
 /// From a steward whose reset cannot go on, because of those hosts.

@@ -117,7 +117,21 @@ struct Open {
   std::vector<Incarnation> lapsed;  ///< Writers whose leases on the last generation had run out.
 };
 
+/// From the steward: has nobody written the shard since that checkpoint, and will nobody before its next
+/// reset?
+struct Skip {
+  ShardId shard{};
+  Generation generation{};
+  Rewind restore;
+};
+
+struct Skipped {
+  ShardId shard{};
+  Generation generation{};
+  Rewind restore;
+};
+
 using Resets = boost::mp11::mp_list<Complain, Recall, Released, Recalled, Seal, Sealed, Mend, Mended, Accept,
-                                    Accepted, Open>;
+                                    Accepted, Open, Skip, Skipped>;
 
 }  // namespace fdsm::msg
