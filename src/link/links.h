@@ -18,6 +18,7 @@
 #include "link/patience.h"
 #include "link/queue_delay.h"
 #include "link/runs.h"
+#include "link/split.h"
 #include "link/unconfirmed.h"
 #include "routes/routes.h"
 
@@ -276,6 +277,7 @@ class Links {
   Duration slowest_deputy_{};  ///< Lately.
   std::optional<Incarnation> successor_;
   std::optional<Duration> missed_time_;
+  Split split_;
   ShortStop short_stop_;
   Time clock_ran_until_{};
   Time witness_asked_at_{};

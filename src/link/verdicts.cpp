@@ -93,7 +93,8 @@ Duration Links::grace(NodeId node) const {
 
 Duration Links::patience(NodeId node, Time awaited_since) const {
   const Link* link = find(node);
-  return std::max(grace(node), link != nullptr ? job_patience(*link, awaited_since) : Duration{});
+  return std::max({grace(node), split_.patience(context_),
+                   link != nullptr ? job_patience(*link, awaited_since) : Duration{}});
 }
 
 std::vector<std::pair<Peer, const Message*>> Links::stranded() const {

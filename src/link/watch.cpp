@@ -111,6 +111,7 @@ void Links::tick() {
   look_for_loss();
 
   std::size_t peers = 0;
+  boost::container::flat_set<std::uint32_t> silent_machines;
   context_.counters.deputies_unheard = 0;
   for (Link& link : links_.all()) {
     if (&link == &self_) continue;
@@ -122,10 +123,16 @@ void Links::tick() {
       ++context_.counters.deputies_unheard;
     }
     if (link.tenant) look_after_tenant(link);
+    const Duration silence = now - link.lease.heard_at();
+    if (link.patience.awaits_answer() && silence > context_.timing.fading &&
+        silence < Split::leases * context_.timing.lease)
+      silent_machines.insert(context_.host(link.node).machine);
     if (now - link.lease.sent_at() < context_.timing.lease) ++peers;
     link.unconfirmed.forget_before(now - context_.timing.interest - grace(link));
   }
   rounds_.count_peers(peers);
+  if (context_.hosts.size() > context_.settings.direct_peers)
+    split_.count_silent(silent_machines.size(), context_);
 
   const auto needs_a_way = [&](NodeId node) { return wanted(link(node)) || !link(node).unconfirmed.empty(); };
   for (const NodeId node : routes_.tick(needs_a_way)) schedule(link(node));

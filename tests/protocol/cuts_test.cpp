@@ -229,6 +229,31 @@ TEST(Cuts, SearchesOfALargeSplitDoNotFloodItsOnlyBridge) {
   EXPECT_EQ(story.cluster().total(&Counters::lapses), 0U);
 }
 
+TEST(Cuts, ALargeSplitEndsNoWriterWhenItsBridgeIsThenStarved) {
+  constexpr std::uint64_t hosts = 66;
+  Story story{hosts, 1, hosts};
+  std::set<NodeId> group;
+  for (std::uint64_t node = 0; node < hosts; ++node) {
+    if (node % 2 == 0) group.insert(static_cast<NodeId>(node));
+    Process& process = story.map(static_cast<NodeId>(node));
+    // Three of that shard's keepers are on the other side.
+    const Address own{PageId{16 * (node ^ 1) + 1}, 0};
+    ASSERT_TRUE(story.finish(story.begin(process.touch(own.page, Access::write))));
+    process.store(own, 1);
+  }
+  story.wait(Story::lease);
+  constexpr NodeId bridge{hosts - 1};
+  story.fabric().isolate(group);
+  group.insert(bridge);
+  story.fabric().heal_within(group);
+  story.wait(Story::lease);
+  story.host(bridge).starve();
+  story.wait(3 * Story::lease / 2);
+  story.host(bridge).resume();
+  story.wait(3 * Story::lease);
+  EXPECT_EQ(story.cluster().total(&Counters::fences), 0U);
+}
+
 // Every host has late peers, and so looks for packet loss.
 TEST(Cuts, ASplitCostsEachHostFewDatagrams) {
   static constexpr std::uint64_t hosts = 13;

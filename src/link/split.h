@@ -1,0 +1,33 @@
+// A cluster that has split in two parts with a bridge between them. All the ways across lead through a host
+// that may be short of time, and no deputy beyond it can be asked. So the silence of many says little.
+#pragma once
+
+#include "core/context.h"
+
+namespace fdsm {
+
+class Split {
+ public:
+  static constexpr int leases = 4;
+
+  /// At each tick, with the machines that have lately fallen silent, deputies and all.
+  void count_silent(std::size_t machines, const Context& context) {
+    if (machines >= least_machines) silent_until_ = context.now + leases * context.timing.lease;
+  }
+  /// Some node reaches another only through a relay.
+  void note_bridge(const Context& context) { bridged_until_ = context.now + leases * context.timing.lease; }
+
+  /// How long after their leases silent nodes keep their rights. A split with no bridge earns nothing.
+  [[nodiscard]] Duration patience(const Context& context) const {
+    return context.now < std::min(silent_until_, bridged_until_) ? leases * context.timing.lease : Duration{};
+  }
+
+ private:
+  /// So many failures may cost that long.
+  static constexpr std::size_t least_machines = 4;
+
+  Time silent_until_{};
+  Time bridged_until_{};
+};
+
+}  // namespace fdsm
