@@ -390,11 +390,31 @@ Task Job::offer_checkpoints(Rank& rank, std::uint64_t step) {
     co_await decide_step(rank.process, ask, rank.result, due);
     const bool for_others = was_due_.try_emplace({rank.membership.attempt, ++rank.offers}, due).first->second;
     world_.require(due == for_others, "job: step {} was due in only some ranks", rank.offers);
+    const std::uint64_t vetoer = scramble(rank.offers + rank.membership.attempt) % (6 * rank_count_);
+    if (due && vetoer < rank_count_) {
+      co_await be_refused(rank, step, vetoer == rank.membership.rank);
+      continue;
+    }
     if (due) world_.count("paced checkpoints");
     rank.saves = step;
     if (due) co_await insist(rank, save);
     rank.saves.reset();
   }
+}
+
+Task Job::be_refused(Rank& rank, std::uint64_t step, bool vetoes) {
+  using Occasion = call::Checkpoint::Occasion;
+  const Call save = call::Checkpoint{.purpose = {.kind = Purpose::Kind::checkpoint_start, .argument = step},
+                                     .occasion = vetoes ? Occasion::step_unprepared : Occasion::step};
+  Answer answer{Outcome::unknown};
+  if (impatient_) answer = co_await rank.process.call(save, 1us + random_.scaled(4ms));
+  if (answer.outcome == Outcome::unknown || answer.outcome == Outcome::unavailable)
+    answer = co_await rank.process.call(save);
+  rank.take(answer);
+  if (answer.outcome == Outcome::fenced) co_await exit_now(rank.process);
+  world_.require(answer.outcome == Outcome::invalid, "job: rank {} did not hear of a veto",
+                 rank.membership.rank);
+  world_.count("vetoed checkpoints");
 }
 
 Task Job::restore(Rank& rank, std::uint64_t& step) {

@@ -63,6 +63,7 @@ class Job final : public Workload {
   Task meet_neighbours(Rank& rank, std::uint64_t phase);
   Task checkpoint(Rank& rank, std::uint64_t step);
   Task offer_checkpoints(Rank& rank, std::uint64_t step);
+  Task be_refused(Rank& rank, std::uint64_t step, bool vetoes);
   Task restore(Rank& rank, std::uint64_t& step);
   Task expect(Rank& rank, Address address, std::uint64_t value);
   Task store(Rank& rank, Address address, std::uint64_t value);

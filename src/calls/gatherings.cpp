@@ -58,8 +58,14 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
   const Process& process = processes_.at(caller);
   // The checkpoint is then over, and has let the lock in.
   const bool repeats = process.attempt != 0 && attendance_.purpose_of(process.rank) == purpose;
-  if (purpose.kind != Purpose::Kind::restore && !repeats && in_section(caller))
-    return finish(id, refusal("this process holds a lock"));
+  const bool locked = purpose.kind != Purpose::Kind::restore && !repeats && in_section(caller);
+  using Occasion = call::Checkpoint::Occasion;
+  if (process.attempt == 0 || made.occasion == Occasion::call) {
+    if (locked) return finish(id, refusal("this process holds a lock"));
+  } else if ((locked || made.occasion == Occasion::step_unprepared) &&
+             !attendance_.purpose_of(process.rank)) {
+    checkpoints_.veto(locked ? Checkpoints::Veto::lock : Checkpoints::Veto::unprepared);
+  }
   note_absence(caller, false);
   if (process.attempt != 0) return reach_barrier(id, caller, {purpose});
   if (auto refused = checkpoints_.lone().start(caller, made)) return finish(id, std::move(*refused));

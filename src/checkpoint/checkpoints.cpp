@@ -22,6 +22,7 @@ Checkpoints::~Checkpoints() = default;
 void Checkpoints::begin(const Membership& membership) {
   call_.abort();
   write_back_.abort();
+  next_veto_ = Veto::none;
   const std::set<NodeId> nodes(membership.nodes.begin(), membership.nodes.end());
   rank_ = static_cast<std::uint32_t>(std::ranges::find(membership.nodes, context_.self.node) -
                                      membership.nodes.begin());
@@ -32,6 +33,7 @@ void Checkpoints::begin(const Membership& membership) {
 
 void Checkpoints::start(const Purpose& purpose) {
   purpose_ = purpose;
+  veto_ = std::exchange(next_veto_, Veto::none);
   pacer_.note_call();
   call_.answer = {};
   call_.enter(Phase::called);
@@ -76,7 +78,8 @@ Task Checkpoints::take() {
   const Saving saving = !context_.lending() ? Saving::unlent : overlap ? Saving::overlapped : Saving::lent;
 
   // A rank that has yet to come may need a store or a section of this node's first.
-  co_await meet(use_locks());
+  co_await meet(use_locks() || veto_ != Veto::none);
+  if (call_.going() && objected()) co_await hear_vetoes();
   if (!call_.going()) co_return;
   pacer_.note_cut();
   // The next meeting takes the leader's era to every node, so none lets its ranks go on before the commit.
@@ -93,6 +96,14 @@ Task Checkpoints::take() {
     co_await meet();
   }
   co_await save(purpose_.argument, saving, stops);
+}
+
+Task Checkpoints::hear_vetoes() {
+  co_await meet(veto_ != Veto::none);
+  if (!objected()) co_return;
+  co_await meet(veto_ == Veto::lock);
+  call_.answer = refusal(objected() ? "no checkpoint was taken: a rank holds a lock"
+                                    : "no checkpoint was taken: another rank could not prepare for it");
 }
 
 // A section that a rank's other process has begun must end first: a restore would free its lock, or bring
@@ -160,6 +171,7 @@ Task Checkpoints::commit(std::uint64_t step, Saving saving, Purpose purpose, boo
 // Nothing of the job's is under way any longer when the record orders the restore. So whoever finds it
 // unfinished can finish it.
 Task Checkpoints::restore() {
+  pacer_.note_cut();
   job::Submitted changed;
   if (leads()) {
     const job::Event hold = job::HoldBlock{context_.attempt};

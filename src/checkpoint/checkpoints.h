@@ -23,6 +23,9 @@ class Checkpoints {
 
   /// For an attempt that is new to this node.
   void begin(const Membership& membership);
+  /// The checkpoint to which a rank is coming is to be refused for all.
+  enum class Veto : std::uint8_t { none, unprepared, lock };
+  void veto(Veto why) { next_veto_ = std::max(next_veto_, why); }
   /// All this node's ranks have come, with the same purpose.
   void start(const Purpose& purpose);
   /// What to tell them, from when they may go on until the next start. Whether other nodes' ranks differed
@@ -50,6 +53,8 @@ class Checkpoints {
 
   Task carry_out();
   Task take();
+  /// Refuses the call on every node if any has a veto.
+  Task hear_vetoes();
   /// Freezes this node once no section is left on any.
   Task quiesce();
   Task await_sections(Duration patience);
@@ -81,6 +86,8 @@ class Checkpoints {
   std::uint32_t restore_ = 0;      ///< The number of the ranks' last.
   std::uint32_t restored_in_ = 0;  ///< The attempt that made it.
   Purpose purpose_;
+  Veto veto_ = Veto::none;
+  Veto next_veto_ = Veto::none;
   Procedure call_{shared_};        ///< What the ranks wait for.
   Procedure write_back_{shared_};  ///< From the cut to the commit.
   Time replicated_at_{};

@@ -62,12 +62,13 @@ void Pacer::forget(ProcessId process) {
 }
 
 void Pacer::note_call() {
-  ++state_.calls;
-  state_.cut_at = context_.now;
   state_.preparing = context_.now - std::min(std::exchange(state_.told_at, never), context_.now);
 }
 
-void Pacer::note_cut() { state_.cut_at = context_.now; }
+void Pacer::note_cut() {
+  ++state_.calls;
+  state_.cut_at = context_.now;
+}
 
 std::optional<Cadence> Pacer::note_saved() {
   if (!state_.started) return std::nullopt;

@@ -25,7 +25,7 @@ class Pacer {
   [[nodiscard]] std::optional<call::Step::Is> answer(std::uint32_t rank);
   void forget(ProcessId process);
 
-  /// The stages of any checkpoint of the ranks, or of a restore, which has only the first.
+  /// The stages of any checkpoint of the ranks, or of a restore, which has only the first two.
   void note_call();
   void note_cut();
   /// What the job record is to keep, if the job calls fdsm_step.

@@ -74,7 +74,6 @@ int fdsm_detach(fdsm_t* dsm) {
     });
     if (mapped && !self.link->usable()) self.link->end();
     if (code == FDSM_OK) self.link->member().detached();
-    Steps::forget_locks();
     delete &self;
     return code;
   });
@@ -156,16 +155,11 @@ int fdsm_lock(fdsm_t* dsm, uint32_t id) {
   return with_attachment(dsm, [&](Attachment& self) {
     const int code = tie(self);
     if (code != FDSM_OK) return code;
-    const int asked = make(dsm, call::Lock{{LockSpace::program, id}, static_cast<std::uint32_t>(::gettid())});
-    if (asked == FDSM_OK || asked == FDSM_HOLDER_DIED) Steps::note_lock();
-    return asked;
+    return make(dsm, call::Lock{{LockSpace::program, id}, static_cast<std::uint32_t>(::gettid())});
   });
 }
 
-int fdsm_unlock(fdsm_t* dsm, uint32_t id) {
-  Steps::note_unlock();
-  return confirm(dsm, call::Unlock{{LockSpace::program, id}});
-}
+int fdsm_unlock(fdsm_t* dsm, uint32_t id) { return confirm(dsm, call::Unlock{{LockSpace::program, id}}); }
 
 int fdsm_counter(fdsm_t* dsm, const char* name, uint64_t* value) {
   return with_attachment(dsm, [&](Attachment& self) -> int {

@@ -55,11 +55,8 @@ int as_participant(fdsm_t* dsm, Body body) {
   });
 }
 
-/// `take(participant, timeout)` makes the call.
-template <class Take>
-int checkpoint(fdsm_t* dsm, std::uint64_t step, Take take) {
-  const Time began = boot_time();
-  const int prepared = with_attachment(dsm, [&](Attachment& self) -> int {
+int prepare(fdsm_t* dsm, std::uint64_t step) {
+  return with_attachment(dsm, [&](Attachment& self) -> int {
     if (self.link->inherited()) return FDSM_OK;  // It is refused next.
     auto& place = static_cast<JobPlace&>(*self.place);
     std::unique_lock guard{place.one_thread};
@@ -68,14 +65,33 @@ int checkpoint(fdsm_t* dsm, std::uint64_t step, Take take) {
     guard.unlock();
     return prepare_checkpoint(place.in_job ? static_cast<std::size_t>(place.ranks) : 1);
   });
-  if (prepared != FDSM_OK) return prepared;
+}
+
+using Occasion = call::Checkpoint::Occasion;
+
+/// `take(participant, timeout, occasion)` makes the call.
+template <class Take>
+int checkpoint(fdsm_t* dsm, std::uint64_t step, Occasion occasion, Take take) {
+  const Time began = boot_time();
+  const int prepared = prepare(dsm, step);
+  if (prepared != FDSM_OK && occasion == Occasion::call) return prepared;
+  const std::string cause = prepared != FDSM_OK ? last_error() : "";
   vouching::vouch(vouching::Occasion::checkpoint);
-  return as_participant(dsm, [&](Attachment& self, job::Participant& participant) {
-    const job::Tried<> taken = take(participant, self.timeout());
+  const int code = as_participant(dsm, [&](Attachment& self, job::Participant& participant) {
+    const job::Tried<> taken =
+        take(participant, self.timeout(), prepared == FDSM_OK ? occasion : Occasion::step_unprepared);
     const bool timed_out = code_of(taken) == FDSM_UNKNOWN || code_of(taken) == FDSM_UNAVAILABLE;
-    static_cast<JobPlace&>(*self.place).timed_out_at = timed_out ? std::optional{step} : std::nullopt;
+    static_cast<JobPlace&>(*self.place).timed_out_at =
+        timed_out && prepared == FDSM_OK ? std::optional{step} : std::nullopt;
     if (taken) self.steps.note_checkpoint(began);
     return taken;
+  });
+  return code == FDSM_INVALID && prepared != FDSM_OK ? fail(Outcome::invalid, cause) : code;
+}
+
+int start_checkpoint(fdsm_t* dsm, std::uint64_t step, Occasion occasion) {
+  return checkpoint(dsm, step, occasion, [&](job::Participant& participant, Timeout timeout, Occasion told) {
+    return participant.start_checkpoint(step, timeout, told);
   });
 }
 
@@ -129,14 +145,23 @@ int check_loaded(Attachment& self) {
 using namespace fdsm;
 
 int fdsm_checkpoint(fdsm_t* dsm, uint64_t step) {
-  return fdsm::checkpoint(dsm, step, [&](job::Participant& participant, Timeout timeout) {
-    return participant.checkpoint(step, timeout);
-  });
+  return fdsm::checkpoint(dsm, step, Occasion::call,
+                          [&](job::Participant& participant, Timeout timeout, Occasion) {
+                            return participant.checkpoint(step, timeout);
+                          });
 }
 
-int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) {
-  return fdsm::checkpoint(dsm, step, [&](job::Participant& participant, Timeout timeout) {
-    return participant.start_checkpoint(step, timeout);
+int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) { return start_checkpoint(dsm, step, Occasion::call); }
+
+int fdsm_step(fdsm_t* dsm, uint64_t step) {
+  return with_attachment(dsm, [&](Attachment& self) {
+    bool due = false;
+    int code = self.steps.decide(self, step, Steps::Asker::step, due);
+    if (code == FDSM_OK && due)
+      code = start_checkpoint(dsm, step,
+                              self.place->in_job && !is_preparing() ? Occasion::step : Occasion::call);
+    if (code == FDSM_INVALID) self.steps.note_refusal();
+    return code;
   });
 }
 
@@ -149,7 +174,6 @@ int fdsm_checkpoint_wait(fdsm_t* dsm) {
 int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
   const int code = as_participant(dsm, [&](Attachment& self, job::Participant& participant) {
     flushing::watch_runtimes();
-    Steps::forget_locks();
     const auto restored = participant.restore(self.timeout());
     if (restored && step != nullptr) *step = *restored;
     return restored;

@@ -23,6 +23,8 @@ Result<> call_and_flush(std::size_t processes) {
 
 }  // namespace
 
+bool is_preparing() { return prepares; }
+
 int prepare_checkpoint(std::size_t processes) {
   if (prepares) return fail(Outcome::invalid, "a function that runs before a checkpoint cannot take one");
   prepares = true;

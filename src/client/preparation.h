@@ -20,5 +20,7 @@ struct Preparations {
 /// the library, so hold nothing. Do not repeat it for a checkpoint that has timed out, which holds back their
 /// stores. Returns a code of the C API.
 [[nodiscard]] int prepare_checkpoint(std::size_t processes);
+/// Whether this thread is in the middle of that.
+[[nodiscard]] bool is_preparing();
 
 }  // namespace fdsm

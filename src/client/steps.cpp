@@ -1,7 +1,5 @@
 #include "client/steps.h"
 
-#include <pthread.h>
-
 #include "client/attachment.h"
 #include "client/process.h"
 
@@ -18,61 +16,15 @@ bool spend_credit(const NodeLink& link) { return take_one(link.channel().credits
 
 constexpr std::uint64_t most_refusals = 10;
 
-[[noreturn]] void give_up(std::string_view why) {
-  say("this process goes on after refused steps, so it cannot be protected: ", why);
+}  // namespace
+
+void Steps::note_refusal() {
+  if (++refusals_ < most_refusals) return;
+  say("this process goes on after refused steps, so it cannot be protected: ", last_error());
   ::_exit(1);
 }
 
-constinit std::atomic<std::uint64_t> locks_held{0};
-[[maybe_unused]] const int children_hold_none = ::pthread_atfork(nullptr, nullptr, Steps::forget_locks);
-
-}  // namespace
-
-void Steps::note_lock() { ++locks_held; }
-
-void Steps::note_unlock() { take_one(locks_held); }
-
-void Steps::forget_locks() { locks_held = 0; }
-
-int Steps::take(Attachment& self, std::uint64_t step) {
-  const bool again = refused_ == step;
-  numbers_repeat_ = numbers_repeat_ || (last_taken_ == step && self.place->ranks > 1);
-  tried_again_ = tried_again_ || again;
-  if (tried_again_ && numbers_repeat_)
-    give_up("a step was refused, and numbers that repeat do not tell a second try from the next step");
-  const int code = try_to_take(self, step);
-  if (code == FDSM_OK) {
-    last_taken_ = step;
-    refused_.reset();
-    if (again) take_one(refusals_);
-  } else if (code == FDSM_INVALID) {
-    refused_ = step;
-    if (++refusals_ >= most_refusals) give_up(last_error());
-  }
-  return code;
-}
-
-int Steps::try_to_take(Attachment& self, std::uint64_t step) {
-  // Counting it now could wait for a rank that waits for the lock.
-  if (locks_held != 0) {
-    if (told_ordinary_ != step && refused_ != step) uncounted_.push_back(step);
-    return fail(Outcome::invalid, "this process holds a lock");
-  }
-  bool due = false;
-  const int code = decide(self, step, Asker::step, due);
-  return code == FDSM_OK && due ? fdsm_checkpoint_start(&self, step) : code;
-}
-
 int Steps::decide(Attachment& self, std::uint64_t step, Asker asker, bool& due) {
-  for (; !uncounted_.empty(); uncounted_.erase(uncounted_.begin())) {
-    const std::uint64_t refused = uncounted_.front();
-    if (refused == step) continue;
-    if (const int code = count(self, refused, Asker::step, due); code != FDSM_OK) return code;
-  }
-  return count(self, step, asker, due);
-}
-
-int Steps::count(Attachment& self, std::uint64_t step, Asker asker, bool& due) {
   if (!self.link->usable()) return raw(Caller{*self.link, {}}.standing());
   const std::lock_guard lock{mutex_};
   due = false;
@@ -130,8 +82,4 @@ int fdsm_checkpoint_due(fdsm_t* dsm, uint64_t step, int* due) {
     if (code == FDSM_OK) *due = is_due ? 1 : 0;
     return code;
   });
-}
-
-int fdsm_step(fdsm_t* dsm, uint64_t step) {
-  return fdsm::with_attachment(dsm, [&](fdsm::Attachment& self) { return self.steps.take(self, step); });
 }

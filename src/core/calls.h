@@ -107,10 +107,15 @@ struct Barrier {
 /// Every rank makes the same call. A checkpoint is invalid if the process holds a program's lock. Once it is
 /// cancelled with `unknown` it goes on, and only the same again is valid.
 struct Checkpoint {
+  /// At a step, a rank that cannot take part comes all the same, and the call is invalid for every rank. Else
+  /// nothing would tell its second try from its next step.
+  enum class Occasion : std::uint8_t { call, step, step_unprepared };
+
   Purpose purpose;
   Milestones follows{};
   bool only_then = false;  ///< Outside a job, it is invalid once the record has gone past `follows`.
   bool anew = false;       ///< Outside a job, it must not be taken for the repeat of one that was given up.
+  Occasion occasion = Occasion::call;
 };
 /// For a rank that has no credit for its next step: see Pacer. Answers with what that step is.
 struct Step {

@@ -116,8 +116,9 @@ Tried<> Participant::checkpoint(std::uint64_t step, Timeout timeout) {
   return take_part(Purpose::Kind::checkpoint, step, timeout).map([](std::uint64_t) {});
 }
 
-Tried<> Participant::start_checkpoint(std::uint64_t step, Timeout timeout) {
-  return take_part(Purpose::Kind::checkpoint_start, step, timeout).map([](std::uint64_t) {});
+Tried<> Participant::start_checkpoint(std::uint64_t step, Timeout timeout,
+                                      call::Checkpoint::Occasion occasion) {
+  return take_part(Purpose::Kind::checkpoint_start, step, timeout, {}, occasion).map([](std::uint64_t) {});
 }
 
 Tried<std::uint64_t> Participant::restore(Timeout timeout, std::optional<Milestones> only_at) {
@@ -125,13 +126,15 @@ Tried<std::uint64_t> Participant::restore(Timeout timeout, std::optional<Milesto
 }
 
 Tried<std::uint64_t> Participant::take_part(Purpose::Kind kind, std::uint64_t step, Timeout timeout,
-                                            std::optional<Milestones> only_at) {
+                                            std::optional<Milestones> only_at,
+                                            call::Checkpoint::Occasion occasion) {
   const auto call = [&] {
     return ask(connection_,
                call::Checkpoint{{.kind = kind, .argument = step},
                                 only_at.value_or(Milestones{}),
                                 only_at.has_value(),
-                                std::exchange(anew_, false)},
+                                std::exchange(anew_, false),
+                                occasion},
                timeout)
         .map([](const Answer& answer) { return answer.value; });
   };

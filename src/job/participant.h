@@ -37,7 +37,8 @@ class Participant {
 
   [[nodiscard]] Tried<> checkpoint(std::uint64_t step, Timeout timeout = {});
   /// Returns before it is saved, if the job lends.
-  [[nodiscard]] Tried<> start_checkpoint(std::uint64_t step, Timeout timeout = {});
+  [[nodiscard]] Tried<> start_checkpoint(std::uint64_t step, Timeout timeout = {},
+                                         call::Checkpoint::Occasion occasion = {});
   /// Overwrites everything since the last checkpoint, and returns that one's step. Outside a job, it can be
   /// made to depend on the record not having gone past some milestones.
   [[nodiscard]] Tried<std::uint64_t> restore(Timeout timeout = {}, std::optional<Milestones> only_at = {});
@@ -50,7 +51,8 @@ class Participant {
  private:
   Tried<> enter_alone();
   Tried<std::uint64_t> take_part(Purpose::Kind kind, std::uint64_t step, Timeout timeout,
-                                 std::optional<Milestones> only_at = {});
+                                 std::optional<Milestones> only_at = {},
+                                 call::Checkpoint::Occasion occasion = {});
 
   Connection& connection_;
   bool anew_ = false;

@@ -109,44 +109,53 @@ class Steps(UserTest):
         with Background(*command, "--resume", "--", sys.executable, "-c", code) as job:
             job.await_line("which exited, while all others wait: rank 0 in fdsm_step, rank 2 in fdsm_wait_at")
 
-    def test_a_lock_is_refused_at_any_step_and_the_refusal_cannot_be_ignored(self):
-        code = """if True:
-            import contextlib, fdsm, os
-            block, other = fdsm.attach(), fdsm.attach()
-            block.lock(block.rank).acquire()
-            block.restore()
-            block.step(1)
-            with block.lock(block.rank):
-                block.checkpoint_due(2)
-            block.step(2)
-            def with_lock(step):
-                with other.lock(block.rank), contextlib.suppress(fdsm.Invalid):
-                    block.step(step)
-                    os._exit(2)
-            with_lock(3) if block.rank else block.step(3)
-            block.rank == 1 and block.step(3)
-            step = next(step for step in range(4, 10**12) if block.checkpoint_due(step))
-            block.step(step)
-            block.checkpoint_wait()
-            os.write(1, b"saved")
-            for later in range(1, 20):
-                with_lock(step + later)"""
-        status, output = self.job(code, max_lost="4s")
-        self.assertEqual((status, "saved" in output), (1, True), output)
-        self.assertIn("it cannot be protected: this process holds a lock", output)
-
-    def test_a_rank_whose_checkpoint_is_refused_does_not_join_it_a_step_later(self):
+    def test_refusals_cannot_be_ignored_for_ever(self):
         code = """if True:
             import contextlib, fdsm
-            block = fdsm.attach()
+            block, other = fdsm.attach(), fdsm.attach()
             block.restore()
-            tries = []
-            block.before_checkpoint(lambda: tries.append(1) or 1 / (block.rank != 1 or len(tries) > 1))
-            while len(tries) < 2 + (block.rank == 1):
-                with contextlib.suppress(Exception):
-                    block.step(5)"""
+            block.rank == 1 and other.lock(1).acquire()
+            for step in range(10**12):
+                with contextlib.suppress(fdsm.Invalid):
+                    block.step(step)"""
         status, output = self.job(code)
-        self.assertEqual((status, "it cannot be protected: a step was" in output), (1, True), output)
+        self.assertEqual(status, 1, output)
+        self.assertIn("it cannot be protected: no checkpoint was taken: a rank holds a lock", output)
+
+    def test_a_checkpoint_that_one_rank_cannot_take_is_refused_in_all_and_stays_due(self):
+        # The number first repeats just after the refusal, where the call looks like a second try.
+        code = """if True:
+            import contextlib, fdsm, os, sys
+            block = fdsm.attach()
+            restored = block.restore()
+            passes = block.array("passes", (block.ranks, 512))
+            if restored:
+                sys.exit(0 if len(set(passes[:, 0])) == 1 else f"cut at {passes[:, 0]}")
+            step, refusals = 0, 0
+            def hindered(by):
+                return block.rank == 1 and refusals == 0 and sys.argv[1] == by
+            block.before_checkpoint(lambda: 1 / (not hindered("function")))
+            while True:
+                step += refusals == 0
+                passes[block.rank, 0] += 1
+                due = block.checkpoint_due(step)
+                assert due or not refusals
+                try:
+                    with block.lock(1) if due and hindered("lock") else contextlib.nullcontext():
+                        block.step(step)
+                except (fdsm.Invalid, ZeroDivisionError):
+                    refusals += 1
+                    continue
+                if due:
+                    break
+            block.checkpoint_wait()
+            os.write(1, f"refusals: {refusals}\\n".encode())
+            block.barrier()
+            block.rank or os.kill(os.getpid(), 9)
+            block.barrier()"""
+        for hindrance in "function", "lock":
+            status, output = self.job(code, hindrance)
+            self.assertEqual((status, output.count("refusals: 1")), (0, 3), output)
 
     def test_numbers_that_come_to_differ_are_never_saved(self):
         code = "import fdsm; block = fdsm.attach(); block.restore(); block.step(4); block.checkpoint(5)\n"
