@@ -48,7 +48,10 @@ Idle writers do not rest. Their leaving would need a reset, and a host writes fe
 | Heartbeats a second of a rank's host that has read all over | 100 | 399 | 147 | Rests |
 | The same of a host that has not | 100 | 148 | 141 | |
 
-What is left are the keepers of its own tile, the writers of the shards that it keeps, and its row and column. The job record's five keepers still hear from every host.
+With 200 hosts, and pages sent in runs, a node had sent 1,511 such messages by its 6,000th page. That is still a fifth of its messages until then, the cluster's start included.
+Lists do not help a job to start: 200 hosts take about 20 s on eight cores, and 400 had not started after 80 s. The profile is flat, with a fifth in TLS and a third in the kernel.
+
+The heartbeats that are left go to the keepers of its own tile, the writers of the shards that it keeps, and its row and column. The job record's five keepers still hear from every host.
 
 ## What failed
 

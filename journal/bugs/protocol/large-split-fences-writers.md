@@ -81,3 +81,18 @@ Its stall outlasted the lease, and its writer was fenced in 8 of 14 runs, agains
 | 2 | Also the relay's grace for the peers behind it, and unanswered dials spread five times as far | 24 of 168 | 4 to 53 |
 
 Single rounds range from 0 to 11 of 24, so neither difference on two cores is established. The last build was not kept. The budget may put off a search's second step where all machines are late.
+
+## With patience behind a bridge
+
+A keeper that misses four machines, deputies and all, and has lately seen a relay at work, waits four more leases before it takes anybody's rights (`link/split`).
+`Cuts.ALargeSplitEndsNoWriterWhenItsBridgeIsThenStarved` fails without that. The same method, at a load of 60 to 110:
+
+| build | writers ended of 144: four cores | three cores |
+| --- | --- | --- |
+| Before | 8 | 14 |
+| Patience for the first four leases in which six machines are late, side by side with that | 0 | 4 |
+| Patience while four are silent, ten minutes later: **kept** | 0 | 5 |
+
+Plain overload also makes machines late, which is why the second was not kept. A third form took a keeper's own overload for a bridge. At a load of 150 it lost 6 of its first 72 on four cores, and was not kept.
+
+So this is **still open**. Rounds that fail have made 8,000 to 50,000 dials, against about 4,000. A lead that was not followed: a node with grace never becomes wary, and so passes no tip on.
