@@ -93,6 +93,6 @@ A keeper that misses four machines, deputies and all, and has lately seen a rela
 | Patience for the first four leases in which six machines are late, side by side with that | 0 | 4 |
 | Patience while four are silent, ten minutes later: **kept** | 0 | 5 |
 
-Plain overload also makes machines late, which is why the second was not kept. A third form took a keeper's own overload for a bridge. At a load of 150 it lost 6 of its first 72 on four cores, and was not kept.
+Plain overload also makes machines late, which is why the second was not kept. A third form took a keeper's own overload for a bridge. At a load of 150 it lost 6 of 120 on four cores and 9 on three, and was not kept.
 
 So this is **still open**. Rounds that fail have made 8,000 to 50,000 dials, against about 4,000. A lead that was not followed: a node with grace never becomes wary, and so passes no tip on.
