@@ -26,6 +26,7 @@ from ._tiles import Box, Numbers, Tile, Where, ask_for_cells, release, tiling_of
 
 _DETACH_LIMIT_MS = 1000
 _OPS = {"sum": 1, "min": 2, "max": 3}
+_FLOAT64 = type_code(np.float64)
 _Values = TypeVar("_Values", bound="complex | np.number[Any] | NDArray[Any]")
 
 
@@ -286,6 +287,11 @@ class Block:
         """A barrier that combines every rank's number, or array in place. Returns the result."""
         if op not in _OPS:
             raise Invalid(f"op must be one of {', '.join(_OPS)}; not {op!r}")
+        # NumPy would take several times as long over one number as the ranks do.
+        if (kind := type(values)) is float or kind is np.float64:
+            cell = ctypes.c_double(cast(float, values))
+            self._open.call(c.fdsm_allreduce, ctypes.addressof(cell), 1, _FLOAT64, _OPS[op])
+            return cast(_Values, cast(Any, kind)(cell.value))
         if not isinstance(values, (np.ndarray, np.number, int, float, complex)):
             raise Invalid(f"allreduce takes a number or a NumPy array, not {type(values).__name__}")
         _refuse_masks(values)

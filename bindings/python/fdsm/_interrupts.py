@@ -22,6 +22,8 @@ class _Watcher:
         self._signals, self._wakeup = os.pipe()
         os.set_blocking(self._wakeup, False)
         os.set_blocking(self._signals, False)
+        self._left_over = select.epoll()  # A read that finds nothing raises, which is slow.
+        self._left_over.register(self._signals, select.EPOLLIN)
         # Keeps the handle alive, and the call the same, during an interrupt. A handler may take it again.
         self._mutex = threading.RLock()
         self._waiting: Optional[list[int]] = None  # The main thread's handle, in a new list for each call.
@@ -30,7 +32,8 @@ class _Watcher:
 
     def call(self, function: Callable[..., int], handle: int, arguments: tuple[object, ...]) -> int:
         with self._mutex:
-            self._take_signals()  # Python has dealt with those that came during an earlier call.
+            if self._left_over.poll(0, 1):
+                self._take_signals()  # Python has dealt with those that came during an earlier call.
         around = self._waiting
         outer = signal.set_wakeup_fd(self._wakeup)
         try:
