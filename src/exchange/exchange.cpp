@@ -68,7 +68,7 @@ void Exchange::wanted(ProcessId process, PageId id, Access access) {
   if (access == Access::write || (page != nullptr && page->role == Role::owner)) {
     if (page != nullptr && access == Access::write && (page->role != Role::owner || !page->copy_set.empty()))
       page->pushed = false;
-    for (auto& [other, member] : members_) member.learner->store(id);
+    for (auto& [other, member] : members_) member.learner->store(id, access == Access::write);
     return;
   }
   Learner* const learner = learner_of(process);
@@ -100,7 +100,7 @@ void Exchange::load(Learner& learner, PageId id) {
 
 void Exchange::foreseen(ProcessId process, PageId id, Access access) {
   if (access == Access::write) {
-    for (auto& [other, member] : members_) member.learner->store(id);
+    for (auto& [other, member] : members_) member.learner->store(id, false);
     return;
   }
   const Page* const page = coherence_.find(id);

@@ -244,6 +244,7 @@ void Learner::load(PageId page, bool certain) {
   if (copy.mailbox != nullptr && copy.mailbox->declared) return;
   const bool hasty = certain && std::exchange(copy.hasty, false) && copy.state == Copy::State::asked;
   hasty_misses_ -= hasty ? 2 : 0;
+  copy.certain |= certain;
   copy.tried = copy.tried || copy.state == Copy::State::asked;
 
   const bool foreseen = timetable_of(copy).expects(page) && (copy.mailbox == nullptr || copy.mailbox->open);
@@ -286,14 +287,15 @@ void Learner::vouch(PageId page) {
   timetable_of(found->second).vouch(page);
 }
 
-void Learner::store(PageId page) {
+void Learner::store(PageId page, bool certain) {
   const auto found = copies_.find(page);
   if (found == copies_.end()) return;
   if (const auto site = timetable_.site_at(found->second.used_at); site && found->second.mailbox == nullptr) {
     if (sharing_.size() >= most_mailboxes) sharing_.clear();
     Sharing& sharing = sharing_[*site];
     if (std::exchange(sharing.used_at, found->second.used_at) != found->second.used_at) sharing.pages = 0;
-    if (++sharing.pages == many_shared) sharing.visits_left = visits_left_to_replay;
+    sharing.certain |= certain && found->second.certain;
+    if (++sharing.pages >= many_shared && sharing.certain) sharing.visits_left = visits_left_to_replay;
   }
   forget(page);
 }

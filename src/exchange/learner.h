@@ -36,8 +36,8 @@ class Learner {
   void sample(PageId page, std::uint64_t digest);
   /// Another process of the node has had the page mapped for this one too.
   void vouch(PageId page);
-  /// A process of this node writes the page.
-  void store(PageId page);
+  /// A process of this node writes the page, for `certain` or by another guess.
+  void store(PageId page, bool certain);
   /// For a write after the beat with that name. True if the page had best come, on trial, at the beat after.
   bool invalidated(PageId page, NodeId writer, std::uint64_t beat);
   /// Another process takes this one's place, and runs the same program from its start.
@@ -97,6 +97,7 @@ class Learner {
     };
     State state = State::faulted;
     bool tried = false;
+    bool certain = false;          ///< Some load of it was.
     bool hasty = false;            ///< It was asked for at its first invalidation.
     std::optional<NodeId> writer;  ///< Once it has been rewritten.
     std::uint32_t life = 0;  ///< Beats from its use to its rewriting. Zero if there are none, or unknown.
@@ -120,6 +121,7 @@ class Learner {
     std::uint64_t used_at = 0;
     std::uint32_t pages = 0;
     std::uint32_t visits_left = 0;
+    bool certain = false;  ///< Of one page's load and store. Streams run on into the next strip.
   };
 
   const Plan& beat(std::uint32_t site, const call::Wait* first);

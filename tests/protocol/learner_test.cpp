@@ -159,7 +159,8 @@ TEST_F(Learning, AnArrayThatTheReaderWritesTooIsLeftToReplay) {
     barrier(1);
     read(0, 100);
     barrier(2);
-    for (std::uint64_t page = 0; page < 30; ++page) learner.store(PageId{page}), copies.erase(PageId{page});
+    for (std::uint64_t page = 0; page < 30; ++page)
+      learner.store(PageId{page}, true), copies.erase(PageId{page});
   };
   costs_of(2, step);
   EXPECT_EQ(costs_of(10, step).fetched, 0);
