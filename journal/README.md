@@ -31,6 +31,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Opening the folder of a job that lent under formats 3 and 4](folders-of-jobs-that-lent.md) | current |
 | [Lending](lending.md) | replaced by [lending-without-marks.md](lending-without-marks.md), but for its debts |
 | [Plans move ordinary copies, in groups](pulls.md) | current |
+| [Ranks pass steady strips themselves](direct-strips.md) | current |
 | [A lean exchange](exchange.md) | replaced by [pulls.md](pulls.md) and [learning-plans.md](learning-plans.md), but for unmapping and scheduling |
 | [The ocean's halo exchange](halo-exchange.md) | replaced by [exchange.md](exchange.md) |
 | [Ranks in step, between machines](lock-step.md) | current |

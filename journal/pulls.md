@@ -118,7 +118,7 @@ Their cost is for each message and each turn, and pulls have not changed it. One
 | 6 | Opening its own page, and waking the rank |
 
 No function has over 1% of the profile, apart from polling. On 16 ranks 0.7 of MPI would leave about 60 µs for a subcycle, of which the rank alone needs 50.
-So that aim needs ranks that exchange small strips without their nodes.
+So that aim needs ranks that exchange small strips without their nodes, as [they now do](direct-strips.md).
 
 ## Tried, and left
 

@@ -4,14 +4,15 @@
 
 namespace fdsm::sim {
 
-FakeDirect::FakeDirect(World& world, Process& process, std::vector<FakeDirect*>& all)
+FakeDirect::FakeDirect(World& world, Process& process, std::vector<FakeDirect*>& all, bool unlucky)
     : world_(world),
       process_(process),
       all_(all),
       self_(static_cast<Lane>(all.size())),
       executor_(process.make_roster(), *this),
+      unlucky_(unlucky),
       longest_stop_(world.random.one_of<Duration>({10us, 2ms, 20ms})),
-      longest_delay_(world.random.one_of<Duration>({1us, 1us, 300us})) {
+      longest_delay_(unlucky && world.random.percent(30) ? 300us : 1us) {
   all.push_back(this);
 }
 
@@ -64,7 +65,7 @@ Task FakeDirect::wait(call::Wait wait, bool& over) {
 // The rank's page table.
 
 bool FakeDirect::stops(std::coroutine_handle<> rest) {
-  if (!world_.random.percent(30)) return false;
+  if (!unlucky_ || !world_.random.percent(30)) return false;
   process_.later(world_.random.scaled(longest_stop_), rest);
   return true;
 }
@@ -158,7 +159,7 @@ Lanes::Lane FakeDirect::open(const LaneAddress& other) {
 
 void FakeDirect::send(Lane lane, const LaneRecord& record, const Payload& payload) {
   Way& way = ways_.at(lane);
-  way.failed = way.failed || world_.random.below(2000) == 0;
+  way.failed = way.failed || (unlucky_ && world_.random.below(2000) == 0);
   if (way.failed) return;
   process_.machine().trace("process {} sends record {} of import {}", raw(process_.id()), raw(record.kind),
                            record.serial);

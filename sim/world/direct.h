@@ -10,8 +10,9 @@ namespace fdsm::sim {
 
 class FakeDirect final : private OwnPages, private Lanes {
  public:
-  /// `all` lists the ranks that can reach each other, and gets this one too.
-  FakeDirect(World& world, Process& process, std::vector<FakeDirect*>& all);
+  /// `all` lists the ranks that can reach each other, and gets this one too. Unless it is `unlucky` it never
+  /// stops between its steps, and its lanes are quick and sound.
+  FakeDirect(World& world, Process& process, std::vector<FakeDirect*>& all, bool unlucky = true);
 
   /// As in the library's Direct, but that patience is left to chance.
   Task arrive(std::uint32_t site, bool& for_node);
@@ -61,6 +62,7 @@ class FakeDirect final : private OwnPages, private Lanes {
   std::deque<Letter> inbox_;
   std::vector<Letter> received_;
   std::vector<std::byte> loaded_;
+  bool unlucky_;
   Duration longest_stop_;
   Duration longest_delay_;
 };

@@ -20,8 +20,9 @@ bool restores(const Call& call) {
 }
 
 bool synchronises(const Call& call) {
-  return meets(call) || std::holds_alternative<call::Wait>(call) ||
-         std::holds_alternative<call::Lock>(call) || std::holds_alternative<call::Unlock>(call);
+  return meets(call) || std::holds_alternative<call::Beats>(call) ||
+         std::holds_alternative<call::Wait>(call) || std::holds_alternative<call::Lock>(call) ||
+         std::holds_alternative<call::Unlock>(call);
 }
 
 }  // namespace

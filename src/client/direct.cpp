@@ -40,6 +40,9 @@ void Direct::pump() {
 
 bool Direct::arrive(std::uint32_t site) {
   if (!std::exchange(at_barrier_, true)) executor_.barrier(site);
+  // Its node may be keeping a page for it, which other ranks wait for.
+  if (link_.channel().stirs != stirs_ && executor_.pages_spent() >= Unmaps::longest_run)
+    std::ignore = Caller{link_, {}}.make(call::Beats{});
   if (busy()) give();
   return executor_.calls_node({.wait = {.site = site}});
 }
@@ -85,6 +88,10 @@ bool Direct::wait(call::Wait wait) {
   const bool first = executor_.begins_round(wait.value);
   executor_.wait(wait);
   if (!busy()) return false;
+  const auto is_written_here = [&] {
+    const PageState::Value state = link_.table().state(wait.page);
+    return state == PageState::gated || state == PageState::lent_writable;
+  };
   if (first) {
     pump();
     const Roster::Beat beat{true, wait};
@@ -92,7 +99,7 @@ bool Direct::wait(call::Wait wait) {
     const bool stirred = std::exchange(stirs_, stirs) != stirs;
     const bool wanted = executor_.calls_node(beat);
     if (executor_.log(beat) || wanted || stirred) {
-      if (!imports(wait.page)) return false;
+      if (!imports(wait.page) && !is_written_here()) return false;
       call_node();
     }
   } else {
@@ -101,11 +108,9 @@ bool Direct::wait(call::Wait wait) {
   bool reached = false;
   const auto settled = [&] {
     if (imports(wait.page)) return reached = executor_.reached(wait);
-    // The word of another rank on this node.
     const std::optional<std::uint64_t> word = link_.peek(wait.page, wait.offset);
-    const PageState::Value state = link_.table().state(wait.page);
     reached = word && *word >= wait.value;
-    return reached || (state != PageState::gated && state != PageState::lent_writable);
+    return reached || !is_written_here();
   };
   if (!settled()) {
     const bool can_spare = Caller{link_, {}}.can_spare(patience_for_a_word);

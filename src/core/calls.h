@@ -72,7 +72,7 @@ struct Declare {
   };
   std::vector<Mailbox> mailboxes;
 };
-/// Answers once the node has acted on the beats in the process's roster.
+/// The process is at a beat. Answers once the node has acted on those in its roster's log.
 struct Beats {
   static constexpr bool only_asks = true;
 };

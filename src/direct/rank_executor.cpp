@@ -115,14 +115,13 @@ void RankExecutor::carry_out(const Plan& next) {
     auto one = std::ranges::lower_bound(imports_, run.first, {}, first_page);
     for (; one != imports_.end() && one->run.first < run.end(); ++one) visit(*one);
   };
-  for (const PageRun run : to_drop_) {
-    for_each_in(run, [](Import& import) {
-      import.wanted.reset();
-      import.used_at = 0;
-      if (import.state == Import::State::mapped) import.state = Import::State::spent;
-    });
+  for (Import& import : imports_) {
+    if (!std::exchange(import.to_drop, false)) continue;
+    import.wanted.reset();
+    import.used_at = 0;
+    if (import.state == Import::State::mapped) import.state = Import::State::spent;
   }
-  to_drop_ = next.drop;
+  for (const PageRun run : next.drop) for_each_in(run, [](Import& import) { import.to_drop = true; });
   const std::uint64_t last = std::exchange(last_beat_, beats_.name());
   for (const Plan::Fetch& fetch : next.fetch) {
     for_each_in(fetch.run, [&](Import& import) {
@@ -164,6 +163,12 @@ std::uint64_t RankExecutor::pages_due() const {
   std::uint64_t pages = 0;
   for (const Import& import : imports_)
     pages += due(import) && !import.punctual.suspended() ? import.run.count : 0;
+  return pages;
+}
+
+std::uint64_t RankExecutor::pages_spent() const {
+  std::uint64_t pages = 0;
+  for (const Import& import : imports_) pages += import.state == Import::State::spent ? import.run.count : 0;
   return pages;
 }
 

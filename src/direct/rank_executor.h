@@ -32,6 +32,8 @@ class RankExecutor {
   /// For a beat that it is not called for. True if it needs a call after all.
   [[nodiscard]] bool log(const Roster::Beat& beat);
 
+  /// How many give() will unmap.
+  [[nodiscard]] std::uint64_t pages_spent() const;
   /// These two take turns, for as long as the rank is at its beat. Others wait for the first.
   Task give();
   Task take();
@@ -69,6 +71,7 @@ class RankExecutor {
     std::optional<Lanes::Lane> lane{};
     std::uint64_t used_at = 0;  ///< The beat that it was last wanted for.
     bool reached = false;
+    bool to_drop = false;  ///< At the next beat.
     Trust punctual{};
   };
   struct Export {
@@ -122,7 +125,6 @@ class RankExecutor {
   std::uint64_t last_beat_ = 0;         ///< That had a plan.
   std::optional<std::uint64_t> round_;  ///< The value that it waits for, unless the last beat was a barrier.
   Gate awaited_{};
-  std::vector<PageRun> to_drop_;  ///< At the next beat.
   std::uint64_t sendings_ = 0;
 
   std::vector<Lanes::Arrival> arrivals_;

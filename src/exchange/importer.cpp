@@ -11,8 +11,8 @@ constexpr std::uint32_t longest_import_rest = 1024;
 constexpr std::size_t most_import_rests = 65536;
 /// Nothing shows that an imported page is still used, so it goes back on trial after so many beats, as the
 /// program grows older. All ranks' do so together.
-constexpr std::uint64_t shortest_term = 4096;
-constexpr std::uint64_t longest_term = 65536;
+constexpr std::uint64_t shortest_term = 32768;
+constexpr std::uint64_t longest_term = 262144;
 /// For one that follows another rank's, and ends with that.
 constexpr std::uint64_t never_expires = UINT64_MAX;
 

@@ -174,6 +174,8 @@ Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot,
   if (purpose || request.kind == Kind::wait) {
     program.stints.end(boot_time());
     hooks_.meeting(program);
+  } else if (std::holds_alternative<call::Beats>(*call)) {
+    hooks_.meeting(program);
   }
   program.stands_in = program.stands_in || (purpose && purpose->kind == Purpose::Kind::exit);
   // A stand-in's time is nobody's.

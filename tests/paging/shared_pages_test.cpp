@@ -171,6 +171,69 @@ TEST_P(Paging, RoomThatIsMadeForAComingPageShowsNothing) {
   EXPECT_EQ(held(), 2);
 }
 
+/// The first process is a rank that passes strips by itself, and the test takes its steps.
+class Entrusting : public Paging {
+ protected:
+  void SetUp() override {
+    Paging::SetUp();
+    if (IsSkipped()) return;
+    if (pages->roster(first.id) == nullptr) GTEST_SKIP() << "this kernel cannot entrust pages";
+    first.roster->has_address = true;
+    pages->set_borrower(first.id, true);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, Entrusting, testing::Values(true));
+
+TEST_P(Entrusting, ARankThatWakesInItsOpeningCannotStoreAndLosesNoStore) {
+  pages->install(std::array{Frame{page, holding(0), Access::read, true}});
+  std::atomic<bool> stop = false;
+  auto adds = std::async(std::launch::async, [&] {
+    std::uint64_t count = 0;
+    for (; !stop; ++count) ++first.word();
+    return count;
+  });
+  for (int round = 0; round < 200; ++round) {
+    finish(first.load());
+    const std::uint64_t before = held();
+    pages->gate(first.id, {page});
+    serve_until([&] { return held() != before; });
+    first.roster->opening.enter();
+    {
+      const std::jthread late{[&](const std::stop_token& token) {
+        while (!token.stop_requested()) (void)first.userfault.unprotect({page});
+      }};
+      pages->protect(just_page);
+      const std::uint64_t last = held();
+      pages->read_faults(first.id);
+      (void)first.userfault.unprotect({page});
+      serve_until(
+          [&] { return !std::exchange(asked, {}).empty() || pages->faulting(first.id) || held() != last; });
+      EXPECT_FALSE(pages->mapped(page));
+      EXPECT_EQ(held(), last);
+    }
+    first.roster->opening.leave();
+  }
+  stop = true;
+  pages->allow(just_page, Access::write);
+  const std::uint64_t count = finish(std::move(adds));
+  EXPECT_EQ(held(), count);
+}
+
+TEST_P(Entrusting, APageThatARankHasMappedLateStillLeavesIt) {
+  ASSERT_TRUE(pages->reserve({page}));
+  first.roster->mapping.enter();
+  pages->revoke(first.id, {page});
+  EXPECT_FALSE(first.userfault.map_all({page}, Access::read));
+  EXPECT_FALSE(pages->reserve({page}));
+  pages->hold_stores(first.id, true);
+  pages->hold_stores(second.id, true);
+  install(5, Access::write);
+  ASSERT_TRUE(first.userfault.map_all({page}, Access::read));
+  pages->protect(just_page);
+  pages->discard(just_page);
+  expect_out_of_reach(first);
+}
+
 TEST_P(Paging, AProcessThatHasUsedAPageIsNoStrangerToItAfterUnmappingIt) {
   auto store = first.store(2);
   next_fault();

@@ -1,0 +1,100 @@
+// One rank stores a word in each step, and sends it straight to two ranks of another node. Then something
+// happens that they have not planned.
+#include "story.h"
+#include "world/direct.h"
+
+namespace fdsm::sim {
+namespace {
+
+class DirectStrips : public testing::Test {
+ protected:
+  void SetUp() override {
+    const std::vector<NodeId> nodes = story.bystanders();
+    ranks = story.start_job({nodes[0], nodes[1], nodes[1]});
+    for (Process* rank : ranks) directs.emplace_back(story.cluster().world(), *rank, lanes, false);
+    ASSERT_TRUE(story.all_call(ranks, restore()));
+    for (std::uint64_t value = 1; value < 12; ++value) step(value);
+    const std::uint64_t before = counters().pages_imported;
+    step(12);
+    ASSERT_EQ(counters().pages_imported, before + 2);
+  }
+
+  void beat(std::uint32_t site) {
+    bool for_node = false;
+    for (FakeDirect& direct : directs) direct.arrive(site, for_node).handle().resume();
+    ASSERT_TRUE(story.all_call(ranks, call::Barrier{.site = site}));
+    for (int turn = 0; turn < 3; ++turn) {
+      story.wait(2ms);
+      for (FakeDirect& direct : directs) direct.pump().handle().resume();
+    }
+  }
+  void store_and_send(std::uint64_t value) {
+    ASSERT_TRUE(story.store(writer(), value));
+    beat(1);
+    ASSERT_EQ(story.load(reader()), value);
+    ASSERT_EQ(story.load(*ranks[2]), value);
+  }
+  void step(std::uint64_t value) {
+    store_and_send(value);
+    beat(2);
+  }
+
+  Process& writer() { return *ranks[0]; }
+  Process& reader() { return *ranks[1]; }
+  const Counters& counters() { return reader().machine().engine().counters(); }
+  std::optional<std::uint64_t> saved_by_readers_sync() {
+    EXPECT_EQ(story.outcome(reader().call(call::Sync{})), Outcome::ok);
+    story.destroy(writer().machine().id());
+    return story.read(story.keepers()[0], 20s);
+  }
+
+  Story story{Settings{.block_pages = 16, .founders = 9}};
+  std::vector<Process*> ranks;
+  std::vector<FakeDirect*> lanes;
+  std::deque<FakeDirect> directs;
+};
+
+TEST_F(DirectStrips, OutliveCheckpointsSyncsAndReadsByCall) {
+  const Counters before = counters();
+  ASSERT_TRUE(story.all_call(ranks, checkpoint(1)));
+  step(20);
+  ASSERT_TRUE(story.all_call(ranks, call::Sync{}));
+  step(21);
+  EXPECT_EQ(story.read(story.keepers()[0]), 21);
+  step(22);
+  EXPECT_EQ(counters().imports, before.imports);
+  EXPECT_EQ(counters().pages_imported, before.pages_imported + 6);
+  ASSERT_EQ(story.all_call(ranks, restore()), 1);
+  EXPECT_EQ(story.load(reader()), 12);
+}
+
+TEST_F(DirectStrips, ASyncCoversWhatHasComeSinceTheLast) {
+  ASSERT_EQ(story.outcome(reader().call(call::Sync{})), Outcome::ok);
+  step(20);
+  EXPECT_EQ(saved_by_readers_sync(), 20);
+}
+
+TEST_F(DirectStrips, ASyncCoversWhatCameByAnImportThatHasEnded) {
+  ASSERT_EQ(story.outcome(reader().call(call::Sync{})), Outcome::ok);
+  store_and_send(20);
+  ASSERT_TRUE(story.store(writer(), 21));
+  EXPECT_GE(saved_by_readers_sync(), 20);
+}
+
+TEST_F(DirectStrips, ARankWhoseNodeIsPausedLoadsNothingPastTheLease) {
+  store_and_send(20);
+  reader().machine().pause();
+  ASSERT_TRUE(story.store(writer(), 21, 60s));
+  EXPECT_EQ(story.load(reader()), std::nullopt);
+}
+
+TEST_F(DirectStrips, APausedReaderDoesNotHoldItsWriterUp) {
+  store_and_send(20);
+  reader().pause();
+  ASSERT_TRUE(story.store(writer(), 21, 50ms));
+  reader().resume();
+  EXPECT_EQ(story.load(reader()), 21);
+}
+
+}  // namespace
+}  // namespace fdsm::sim
