@@ -52,7 +52,7 @@ void OwnPageTable::hold_signals(bool held) {
 }
 
 bool OwnPageTable::reach(PageRun run) {
-  raw_call(SYS_madvise, alias_.data() + raw(run.first) * page_size, run.count * page_size, MADV_DONTNEED);
+  raw_call(SYS_madvise, alias_.data() + raw(run.first) * page_size, run.count * page_size, unmap_advice);
   return alias_watch_.map_all(run, Access::write);
 }
 

@@ -1,7 +1,6 @@
 #include "paging/unmapper.h"
 
 #include <sched.h>
-#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -68,10 +67,10 @@ bool Unmapper::unmap(std::span<const PageRun> runs) {
       runs = runs.subspan(1);
     }
     if (self_ &&
-        raw_call(sys_process_madvise, self_.get(), ranges.data(), ranges.size(), MADV_DONTNEED, 0) != bytes)
+        raw_call(sys_process_madvise, self_.get(), ranges.data(), ranges.size(), unmap_advice, 0) != bytes)
       self_.reset();
     for (const iovec& range : self_ ? std::span<iovec>{} : ranges) {
-      if (raw_call(SYS_madvise, range.iov_base, range.iov_len, MADV_DONTNEED) != 0) return false;
+      if (raw_call(SYS_madvise, range.iov_base, range.iov_len, unmap_advice) != 0) return false;
     }
   }
   return true;

@@ -9,6 +9,9 @@
 
 namespace fdsm {
 
+/// MADV_DONTNEED_LOCKED, which old headers lack. The kernel refuses the plain kind after mlock.
+inline constexpr int unmap_advice = 24;
+
 class Unmapper {
  public:
   /// `base` is where this process maps the block.

@@ -746,6 +746,14 @@ TEST_P(Unmapping, EveryUserGetsTheNextVersionWithoutAFault) {
   }
 }
 
+TEST_P(Unmapping, AProcessCanUnmapPagesThatItHasLocked) {
+  // The sanitizers make mlock itself do nothing.
+  ASSERT_EQ(::mlock2(first.region.data() + raw(page) * page_size, page_size, MLOCK_ONFAULT), 0);
+  Unmapper unmapper{reinterpret_cast<std::uintptr_t>(first.region.data())};
+  ASSERT_TRUE(unmapper.unmap(std::array{PageRun{page}}));
+  EXPECT_TRUE(first.userfault.map_all({page}, Access::read));  // That fails if it is still mapped.
+}
+
 TEST_P(Unmapping, ManyPagesWaitUntilTheNodeHasHeardOfTheMeeting) {
   std::vector<PageId> halo;
   for (std::uint64_t at = 100; at < 300; ++at) install(at, Access::read, halo.emplace_back(PageId{at}));
