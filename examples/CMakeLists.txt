@@ -15,7 +15,15 @@ if(MPI_C_FOUND)
   add_executable(example-mpi-heat mpi_heat.c)
   target_link_libraries(example-mpi-heat PRIVATE fdsm MPI::MPI_C)
 endif()
-install(FILES histogram.cpp false_sharing.c mpi_heat.c tiled_heat.c tiled_heat.f90 wave.f90 life.py
+if(TARGET fdsm::fortran AND MPI_C_FOUND)
+  find_package(MPI QUIET COMPONENTS Fortran)
+  if(MPI_Fortran_HAVE_F08_MODULE)
+    add_executable(example-mpi-shallow mpi_shallow.f90)
+    target_link_libraries(example-mpi-shallow PRIVATE fdsm::fortran MPI::MPI_Fortran)
+    target_compile_options(example-mpi-shallow PRIVATE $<$<Fortran_COMPILER_ID:GNU>:-std=gnu>) # For COMMON.
+  endif()
+endif()
+install(FILES histogram.cpp false_sharing.c mpi_heat.c mpi_shallow.f90 tiled_heat.c tiled_heat.f90 wave.f90 life.py
         DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(PROGRAMS launch/survive.sbatch DESTINATION ${CMAKE_INSTALL_DATADIR}/fdsm)
 install(FILES launch/fdsm-job.service DESTINATION ${CMAKE_INSTALL_DATADIR}/fdsm)

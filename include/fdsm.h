@@ -104,6 +104,17 @@ int fdsm_before_checkpoint(fdsm_t* dsm, int (*function)(void* argument), void* a
 /* Puts the block back to the last checkpoint and frees all locks. With none yet, takes one as step 0. */
 int fdsm_restore(fdsm_t* dsm, uint64_t* step);
 
+/* State outside the block. These are not collective, and belong to the process that takes the checkpoints. */
+/* Makes that memory a part of this rank's checkpoints, with a copy at the block's end. fdsm_restore puts it
+ * back, or this call does if it comes later. Either is FDSM_INVALID if the checkpoint has another size or
+ * rank count. A name that the checkpoint lacks is left as it is. Call it again if the memory moves, and with
+ * NULL and 0 before it is freed or resized. It maps the block. */
+int fdsm_protect(fdsm_t* dsm, const char* name, void* pointer, size_t bytes);
+/* For a file that is only appended to. Each checkpoint syncs it. fdsm_restore cuts it back to its length at
+ * the checkpoint, or this call does if it comes later. Every rank that writes to it must call this first.
+ * What it held before the job first kept it is never cut, and nor is a file that has been replaced. */
+int fdsm_keep_file(fdsm_t* dsm, const char* path);
+
 enum { FDSM_SUM = 1, FDSM_MIN = 2, FDSM_MAX = 3 };
 /* A barrier that also combines every rank's `count` elements of `type`, such as FDSM_FLOAT64, and leaves the
  * result in place in each. A sum has the same bits in every rank, and on every run with that many ranks. */

@@ -294,8 +294,7 @@ class Block {
   /// Each checkpoint begins with `function`, until the Block is gone. What that throws, the checkpoint
   /// throws.
   void before_checkpoint(std::function<void()> function) {
-    static std::mutex mutex;
-    const std::lock_guard lock{mutex};
+    const std::lock_guard lock{functions_mutex()};
     const auto call = [](void* kept) noexcept {
       try {
         return (*static_cast<std::function<void()>*>(kept))(), 0;
@@ -307,8 +306,43 @@ class Block {
                                  &dsm_.get_deleter().functions.emplace_front(std::move(function))));
   }
   void checkpoint_wait() { check(fdsm_checkpoint_wait(handle())); }
+  void protect(const std::string& name, void* pointer, std::size_t bytes) {
+    check(fdsm_protect(handle(), name.c_str(), pointer, bytes));
+  }
+  /// One plain object, or the elements of a vector, an array or a span. Call it again if they move.
+  template <class Data>
+  void protect(const std::string& name, Data&& data) {  // NOLINT(*-missing-std-forward): as above.
+    if constexpr (std::ranges::contiguous_range<Data>) {
+      static_assert(std::ranges::borrowed_range<Data>, "a temporary cannot be protected");
+      static_assert(std::is_trivially_copyable_v<std::ranges::range_value_t<Data>>);
+      const std::span all{std::ranges::data(data), std::ranges::size(data)};
+      // An empty vector's null pointer would end the protection.
+      protect(name, all.empty() ? static_cast<void*>(this) : all.data(), all.size_bytes());
+    } else {
+      static_assert(std::is_lvalue_reference_v<Data>, "a temporary cannot be protected");
+      protect(name, std::span{std::addressof(data), 1});
+    }
+  }
+  void unprotect(const std::string& name) { protect(name, nullptr, 0); }
+  void keep_file(const std::string& path) { check(fdsm_keep_file(handle(), path.c_str())); }
+  /// Also flushes the stream that writes to it, such as a std::ofstream, which must outlive the last
+  /// checkpoint.
+  template <class Stream>
+  void keep_file(const std::string& path, Stream& stream) {
+    const auto flush = [&stream, path] {
+      if (!stream.flush()) throw std::runtime_error{"cannot flush " + path};
+    };
+    flush();
+    keep_file(path);
+    before_checkpoint(flush);
+    const std::lock_guard lock{functions_mutex()};
+    dsm_.get_deleter().flushes.emplace_front(flush);
+  }
   /// Returns the step of the checkpoint.
   std::uint64_t restore() {
+    if (const std::lock_guard lock{functions_mutex()}; dsm_ != nullptr) {
+      for (const auto& flush : dsm_.get_deleter().flushes) flush();
+    }
     std::uint64_t step = 0;
     check(fdsm_restore(handle(), &step));
     return step;
@@ -331,6 +365,11 @@ class Block {
     return cells;
   }
 
+  static std::mutex& functions_mutex() {
+    static std::mutex mutex;
+    return mutex;
+  }
+
   static std::exception_ptr& thrown() {
     thread_local std::exception_ptr last;
     return last;
@@ -346,6 +385,7 @@ class Block {
   struct Detach {
     void operator()(fdsm_t* dsm) const noexcept { fdsm_detach(dsm); }
     std::forward_list<std::function<void()>> functions;  ///< They must outlive the handle.
+    std::forward_list<std::function<void()>> flushes;    ///< Of kept files.
   };
   std::unique_ptr<fdsm_t, Detach> dsm_;
 };

@@ -22,6 +22,11 @@ module fdsm
     procedure :: step => pass_step, checkpoint_due
     ! call dsm%before_checkpoint(prepare) has each checkpoint begin with a subroutine that takes no arguments.
     procedure :: before_checkpoint
+    ! call dsm%protect(name, variable [, bytes]) makes a scalar, or an array with no gaps, a part of each checkpoint.
+    ! With `bytes`, it takes so many from there on, as for a whole COMMON block. Give a local variable TARGET.
+    generic :: protect => protect_any
+    procedure, private :: protect_any
+    procedure :: unprotect, keep_file
     ! call dsm%array(name, pointer [, shape]) points at a named array. With a shape, or a scalar pointer, it
     ! makes one that is missing. Other languages see the extents in reverse. A failure leaves the pointer as it was.
     generic :: array => array_int8, array_int16, array_int32, array_int64, array_real32, array_real64, &
@@ -384,6 +389,7 @@ contains
 
   include 'each_type.inc'
   include 'packing.inc'
+  include 'private_state.inc'
   include 'variables.inc'
 
   logical function open_tile(dsm, name, element, dimensions, tile, shape, halo, parts, periodic, corners, stat)

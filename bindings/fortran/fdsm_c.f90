@@ -189,6 +189,17 @@ module fdsm_c
       integer(c_int), value :: type, dimensions
       type(fdsm_array_t), intent(out) :: entry
     end function
+    integer(c_int) function fdsm_protect(dsm, name, pointer, bytes) bind(c)
+      import
+      type(c_ptr), value :: dsm, pointer
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_size_t), value :: bytes
+    end function
+    integer(c_int) function fdsm_keep_file(dsm, path) bind(c)
+      import
+      type(c_ptr), value :: dsm
+      character(kind=c_char), intent(in) :: path(*)
+    end function
     integer(c_int) function fdsm_array_release(dsm, name) bind(c)
       import
       type(c_ptr), value :: dsm

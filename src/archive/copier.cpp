@@ -269,11 +269,13 @@ class Copier::Try {
   }
 
   Result<> publish() {
+    std::uint64_t named_bytes = 0;
+    for (const Listed& listed : arrays_) named_bytes = std::max(named_bytes, arrays::end_of(listed.array));
     Manifest manifest{
         .step = record_.step,
         .time = std::time(nullptr),
         .block_bytes = connection_.layout().block_pages() * page_size,
-        .used_bytes = arrays_.empty() ? 0 : arrays::end_of(arrays_.back().array),
+        .used_bytes = named_bytes,
         .command = record_.command.get(),
         .job = {record_.command_digest, record_.program_digest, record_.surroundings, record_.restores},
         .ranks = record_.ranks,

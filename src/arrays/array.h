@@ -66,10 +66,27 @@ inline constexpr auto element_types = std::to_array<ElementType>({
   return std::memcmp(&one, &other, sizeof(Array)) == 0;
 }
 
+[[nodiscard]] constexpr std::uint64_t whole_pages(std::uint64_t bytes) {
+  return (bytes + page_size - 1) / page_size * page_size;
+}
+
 /// Where the next array starts.
 [[nodiscard]] inline std::uint64_t end_of(const Array& array) {
-  return array.offset + (array.bytes + page_size - 1) / page_size * page_size;
+  return array.offset + whole_pages(array.bytes);
 }
+
+/// The smallest block that holds them.
+[[nodiscard]] inline std::uint64_t end_of_all(std::span<const Array> all) {
+  return all.empty() ? 0 : end_of(std::ranges::max(all, {}, end_of));
+}
+
+/// A piece of the reserve (client/reserve.h) has its offset in its name, so that it gets the same place when
+/// a dump or an archive's copy is loaded into a larger block.
+inline constexpr std::string_view reserve_stem = "#protected@";
+[[nodiscard]] inline std::string reserve_name(std::uint64_t offset) {
+  return std::string{reserve_stem} + std::to_string(offset);
+}
+[[nodiscard]] inline bool in_reserve(const Array& array) { return name_of(array).starts_with(reserve_stem); }
 
 /// Such as "float64[54, 72]".
 [[nodiscard]] inline std::string form_of(const Array& array) {
@@ -117,10 +134,11 @@ inline constexpr auto element_types = std::to_array<ElementType>({
   return array;
 }
 
-/// The array whose pages include that byte of the block, or null. `all` is in the order of offsets.
+/// The array whose pages include that byte of the block, or null.
 [[nodiscard]] inline const Array* array_at(std::span<const Array> all, std::uint64_t offset) {
-  const auto found = std::ranges::upper_bound(all, offset, {}, end_of);
-  return found != all.end() && found->offset <= offset ? &*found : nullptr;
+  const auto found = std::ranges::find_if(
+      all, [&](const Array& array) { return array.offset <= offset && offset < end_of(array); });
+  return found != all.end() ? &*found : nullptr;
 }
 
 }  // namespace fdsm::arrays

@@ -1,8 +1,9 @@
 // The list of named arrays, kept in control pages.
 //
 // It is a row of slots that fill in order and never change. A slot is claimed and written by one
-// compare-and-write, and its array starts where the one before it ends. So creation needs no lock, a creator
-// may die at any moment, and whatever a reader sees is a true beginning of the list.
+// compare-and-write, and its array starts where the one before it ends, unless the reserve is in the way. So
+// creation needs no lock, a creator may die at any moment, and whatever a reader sees is a true beginning of
+// the list.
 #pragma once
 
 #include <cstring>
@@ -45,6 +46,29 @@ struct ControlPages {
   return found == all.end() ? nullptr : &*found;
 }
 
+/// The first stretch with that many free bytes after the program's last array, or else the longest. It is an
+/// offset and a length.
+[[nodiscard]] inline std::pair<std::uint64_t, std::uint64_t> free_stretch(std::span<const Array> all,
+                                                                          std::uint64_t bytes,
+                                                                          std::uint64_t block_bytes) {
+  std::uint64_t offset = 0;
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> obstacles{{block_bytes, block_bytes}};
+  for (const Array& array : all) {
+    if (in_reserve(array)) {
+      obstacles.emplace_back(array.offset, end_of(array));
+    } else {
+      offset = end_of(array);
+    }
+  }
+  std::ranges::sort(obstacles);
+  std::pair<std::uint64_t, std::uint64_t> best{offset, 0};
+  for (const auto& [first, end] : obstacles) {
+    if (best.second < bytes && first > offset + best.second) best = {offset, first - offset};
+    offset = std::max(offset, end);
+  }
+  return best;
+}
+
 /// What creating `wanted` gives when the directory holds `all`: the array of that name, or the next free
 /// place.
 [[nodiscard]] inline Checked<Array> place(Array wanted, std::span<const Array> all,
@@ -60,11 +84,22 @@ struct ControlPages {
     return refuse("no room for " + label + ": a block has at most " + std::to_string(most_arrays) +
                   " arrays");
   }
-  wanted.offset = all.empty() ? 0 : end_of(all.back());
-  if (end_of(wanted) > block_bytes) {
+  if (in_reserve(wanted)) {
+    wanted.offset = std::strtoull(wanted.name + reserve_stem.size(), nullptr, 10);
+    const auto overlaps = [&](const Array& other) {
+      return other.offset < end_of(wanted) && wanted.offset < end_of(other);
+    };
+    if (wanted.offset % page_size != 0 || wanted.offset > block_bytes || end_of(wanted) > block_bytes ||
+        std::ranges::any_of(all, overlaps))
+      return refuse("no room for " + label + "; use a cluster with a larger --size");
+    return wanted;
+  }
+  const auto [offset, free] = free_stretch(all, wanted.bytes, block_bytes);
+  wanted.offset = offset;
+  if (wanted.bytes > free) {
     return refuse("no room for " + label + ": " + form_of(wanted) + " takes " + std::to_string(wanted.bytes) +
-                  " bytes, and " + std::to_string(block_bytes - wanted.offset) + " of the block's " +
-                  std::to_string(block_bytes) + " are free; use a cluster with a larger --size");
+                  " bytes, and " + std::to_string(free) + " of the block's " + std::to_string(block_bytes) +
+                  " are free; use a cluster with a larger --size");
   }
   return wanted;
 }
@@ -74,7 +109,7 @@ class Directory {
  public:
   explicit Directory(ControlPages pages) : pages_(std::move(pages)) {}
 
-  /// Every array, in the order of their offsets.
+  /// Every array, in the order in which they were made.
   [[nodiscard]] Checked<std::vector<Array>> list() {
     return catch_up().map([&] { return known_; });
   }

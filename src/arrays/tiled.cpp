@@ -39,7 +39,7 @@ Checked<void> make_tiled(std::vector<Array>& all, const Array& wanted, std::uint
   if (array_named(all, annex_name(wanted.name, 0)) == nullptr) {
     const std::uint64_t own = round_up(wanted.bytes, page_size);
     const std::uint64_t annex = page_size + berths_bytes - std::min(berths_bytes, own);
-    const std::uint64_t free = block_bytes - (all.empty() ? 0 : end_of(all.back()));
+    const std::uint64_t free = free_stretch(all, own + annex, block_bytes).second;
     if (own + annex > free) {
       return refuse("no room for " + label_of(wanted.name) + ": " + form_of(wanted) + " takes " +
                     std::to_string(own + annex) + " bytes with its halos, and " + std::to_string(free) +
@@ -53,6 +53,8 @@ Checked<void> make_tiled(std::vector<Array>& all, const Array& wanted, std::uint
 }  // namespace
 
 Checked<void> check_unreserved(std::string_view name) {
+  if (name.starts_with(reserve_stem))
+    return refuse(label_of(name) + " has a name that fdsm keeps for fdsm_protect");
   const std::string_view stem = name.substr(0, name.find_last_not_of("0123456789") + 1);
   if (stem == name || (stem != spare_stem && !stem.ends_with(annex_stem))) return {};
   return refuse(label_of(name) + " has a name that fdsm keeps for the tiles of other arrays");

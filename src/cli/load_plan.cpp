@@ -40,8 +40,7 @@ Result<Plan> plan_image(const Situation& now) {
   FDSM_TRY(found);
   if (found->checksum != image->checksum)
     return fail(now.file.name() + " is damaged: its data fails its checksum");
-  FDSM_TRY(check_fit(
-      now, std::max(found->used_bytes, image->arrays.empty() ? 0 : arrays::end_of(image->arrays.back()))));
+  FDSM_TRY(check_fit(now, std::max(found->used_bytes, arrays::end_of_all(image->arrays))));
   return Plan{.copy = {.bytes = found->used_bytes},
               .checksum = found->checksum,
               .erase = {.in_block = found->used_bytes, .bytes = now.block_bytes - found->used_bytes},

@@ -230,8 +230,9 @@ int fdsm_array_release(fdsm_t* dsm, const char* name) {
 int fdsm_array_list(fdsm_t* dsm, fdsm_array_t* to, size_t capacity, size_t* count) {
   return as_one_call(dsm, [&](Attachment& self) -> int {
     if (count == nullptr || (to == nullptr && capacity > 0)) return given_null("fdsm_array_list");
-    const auto all = names_of(self);
+    auto all = names_of(self);
     if (!all) return report(all.error());
+    std::erase_if(*all, arrays::in_reserve);
     std::copy_n(all->begin(), std::min(capacity, all->size()), to);
     *count = all->size();
     return FDSM_OK;

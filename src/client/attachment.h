@@ -10,6 +10,7 @@
 #include "client/listing.h"
 #include "client/mapping.h"
 #include "client/preparation.h"
+#include "client/private_state.h"
 #include "client/process.h"
 #include "client/steps.h"
 #include "client/tiles.h"
@@ -50,6 +51,7 @@ struct Attachment : fdsm_handle {
   std::unique_ptr<Mapping> mapping;
   OpenTiles tiles;
   Preparations preparations;
+  PrivateState private_state;
   Steps steps;
   Huddle huddle{*link, lanes};
   Views own_views{*link};

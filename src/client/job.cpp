@@ -63,7 +63,8 @@ int prepare(fdsm_t* dsm, std::uint64_t step) {
     const bool goes_on = place.in_job || place.given_up == Caller::changes().of_process;
     if (goes_on && place.timed_out_at == step) return FDSM_OK;
     guard.unlock();
-    return prepare_checkpoint(place.in_job ? static_cast<std::size_t>(place.ranks) : 1);
+    const int code = prepare_checkpoint(place.in_job ? static_cast<std::size_t>(place.ranks) : 1);
+    return code == FDSM_OK ? PrivateState::take_all(self, step) : code;
   });
 }
 
@@ -86,6 +87,9 @@ int checkpoint(fdsm_t* dsm, std::uint64_t step, Occasion occasion, Take take) {
     if (taken) self.steps.note_checkpoint(began);
     return taken;
   });
+  if (code == FDSM_OK)
+    return with_attachment(dsm,
+                           [](Attachment& self) { return PrivateState::note_checkpoint(self), FDSM_OK; });
   return code == FDSM_INVALID && prepared != FDSM_OK ? fail(Outcome::invalid, cause) : code;
 }
 
@@ -172,6 +176,8 @@ int fdsm_checkpoint_wait(fdsm_t* dsm) {
 }
 
 int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
+  if (const int flushed = with_attachment(dsm, PrivateState::before_restore); flushed != FDSM_OK)
+    return flushed;
   const int code = as_participant(dsm, [&](Attachment& self, job::Participant& participant) {
     flushing::watch_runtimes();
     const auto restored = participant.restore(self.timeout());
@@ -179,11 +185,12 @@ int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
     return restored;
   });
   if (code != FDSM_OK) return code;
-  return with_attachment(dsm, [](Attachment&) {
+  return with_attachment(dsm, [](Attachment& self) {
     int last_failure = FDSM_OK;
     Listing::visit_all([&](Attachment& handle) {
       if (const int result = handle.tiles.after_restore(handle); result != FDSM_OK) last_failure = result;
     });
-    return last_failure;
+    const int put_back = PrivateState::put_all_back(self);
+    return put_back != FDSM_OK ? put_back : last_failure;
   });
 }

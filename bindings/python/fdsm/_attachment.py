@@ -18,6 +18,7 @@ from ._arguments import text
 from ._callbacks import Callbacks
 from ._errors import check
 from ._interrupts import call_interruptibly
+from ._kept_files import KeptFiles
 from ._library import c
 
 
@@ -29,6 +30,8 @@ class Attachment:
         self._pid = os.getpid()
         self._base: int | None = None
         self.callbacks = Callbacks(handle)
+        self.protected: dict[str, NDArray[Any]] = {}
+        self.kept_files = KeptFiles()
 
     def __del__(self, getpid: Callable[[], int] = os.getpid, library: ctypes.CDLL = c) -> None:
         # The defaults outlive this module at exit. A forked child does not own its parent's attachment.

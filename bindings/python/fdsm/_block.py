@@ -344,9 +344,43 @@ class Block:
         if not callable(function):
             raise Invalid(f"before_checkpoint takes a function, not {type(function).__name__}")
         self._open.callbacks.add(function)
+        if self._open.kept_files.paths:  # The function may write to one.
+            self._open.callbacks.add(self._open.kept_files.flush)
+
+    def protect(self, name: str, data: NDArray[Any] | bytearray | memoryview) -> None:
+        """Makes a private array, or any writable buffer, a part of this rank's checkpoints.
+
+        restore() puts it back, or this call does if it comes later. Change it in place, as by `u[...] = new`,
+        or protect the new array under the same name.
+        """
+        try:
+            array = np.asarray(data if isinstance(data, np.ndarray) else memoryview(data))
+        except TypeError:
+            raise Invalid(f"protect takes a NumPy array or a buffer, not {type(data).__name__}") from None
+        if isinstance(data, np.ma.MaskedArray):
+            raise Invalid("protect a masked array's data and mask under a name each")
+        if not (array.flags.writeable and array.flags.forc) or array.dtype.hasobject:
+            raise Invalid("protect works in place, on a writable and contiguous array that holds no objects")
+        self._open.call(c.fdsm_protect, text(name), array.ctypes.data, array.nbytes)
+        self._open.protected[name] = array
+
+    def unprotect(self, name: str) -> None:
+        """Leaves it out of later checkpoints. The name can then be protected with another size."""
+        self._open.call(c.fdsm_protect, text(name), None, 0)
+        self._open.protected.pop(name, None)
+
+    def keep_file(self, path: str | os.PathLike[str]) -> None:
+        """Checkpoints flush and sync this appended file. restore() cuts it back, or this call, if later."""
+        files = self._open.kept_files
+        if not files.paths:
+            self._open.callbacks.add(files.flush)
+        files.paths.add(os.path.realpath(text(path)))
+        files.flush()
+        self._open.call(c.fdsm_keep_file, text(path))
 
     def restore(self) -> int:
         """Puts the block back to the last checkpoint and returns its step. With none, takes one as step 0."""
+        self._open.kept_files.flush()
         return self._word(c.fdsm_restore)
 
     def counter(self, name: str) -> int:

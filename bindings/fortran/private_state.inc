@@ -1,0 +1,49 @@
+! Variables and files that checkpoints keep where they are. The variables are class(*) as in variables.inc, since the
+! library must not be given the address of a copy.
+
+subroutine protect_any(dsm, name, variable, bytes, stat)
+  class(fdsm_block), intent(in) :: dsm
+  character(*), intent(in) :: name
+  class(*), target, intent(inout) :: variable(..)
+  class(*), intent(in), optional :: bytes
+  integer, intent(out), optional :: stat
+  integer(int8), target, save :: nothing
+  type(array_layout) :: layout
+  integer(int64) :: length
+  if (.not. lay_out_variable(variable, layout, stat)) return
+  if (.not. present(bytes)) then
+    if (.not. has_size(layout, stat)) return
+    length = product(layout%extents) * layout%element_bytes
+  else
+    length = -1
+    select type (bytes)
+    type is (integer(int32))
+      length = bytes
+    type is (integer(int64))
+      length = bytes
+    end select
+  end if
+  if (length < 0) then
+    call refuse("variable '"//trim(name)//"': bytes must be an integer of 32 or 64 bits, and not negative", stat)
+  else if (has_gaps(layout)) then
+    call refuse("variable '"//trim(name)//"' is a section with gaps; protect the whole array", stat)
+  else
+    if (length == 0) layout%first = c_loc(nothing)
+    call check(fdsm_protect(dsm%handle, trim(name)//c_null_char, layout%first, length), stat)
+  end if
+end subroutine
+
+! Before the variable is deallocated, or goes out of scope.
+subroutine unprotect(dsm, name, stat)
+  class(fdsm_block), intent(in) :: dsm
+  character(*), intent(in) :: name
+  integer, intent(out), optional :: stat
+  call check(fdsm_protect(dsm%handle, trim(name)//c_null_char, c_null_ptr, 0_c_size_t), stat)
+end subroutine
+
+subroutine keep_file(dsm, path, stat)
+  class(fdsm_block), intent(in) :: dsm
+  character(*), intent(in) :: path
+  integer, intent(out), optional :: stat
+  call check(fdsm_keep_file(dsm%handle, trim(path)//c_null_char), stat)
+end subroutine

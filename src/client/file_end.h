@@ -1,0 +1,45 @@
+// Where a file ended at some time, and going back there.
+#pragma once
+
+#include <filesystem>
+
+#include "system/fd.h"
+#include "system/result.h"
+
+namespace fdsm {
+
+/// The stored form. A missing file has zeros.
+struct FileEnd {
+  std::uint64_t length = 0;
+  std::uint64_t digest = 0;  ///< Of the first and the last bytes.
+  std::uint64_t inode = 0;
+};
+
+class AppendedFile {
+ public:
+  /// It may be missing, and is otherwise a regular file that we may read and write.
+  [[nodiscard]] static Result<AppendedFile> open(const std::filesystem::path& path);
+
+  /// As it was when it was opened.
+  [[nodiscard]] const FileEnd& end() const { return end_; }
+  /// A copy counts, unless the file was empty.
+  [[nodiscard]] Result<bool> has_grown_from(const FileEnd& earlier) const;
+  [[nodiscard]] Result<> sync() const;
+  /// Appends it to that file.
+  [[nodiscard]] Result<> copy_tail(std::uint64_t from, const std::filesystem::path& to) const;
+  [[nodiscard]] Result<> cut(std::uint64_t length) const;
+
+ private:
+  [[nodiscard]] Result<std::string> read(std::uint64_t from, std::uint64_t bytes) const;
+  [[nodiscard]] Result<std::uint64_t> digest_up_to(std::uint64_t length) const;
+
+  Fd fd_;
+  std::string name_;
+  FileEnd end_;
+};
+
+/// For the process's descriptors of a file that has been cut. A write at their old offset would leave a hole,
+/// and seeking is not enough, because Fortran's runtime remembers that offset.
+void make_descriptors_append(const std::filesystem::path& path);
+
+}  // namespace fdsm

@@ -1,0 +1,13 @@
+add_executable(test-protected protected.cpp)
+target_link_libraries(test-protected PRIVATE fdsm)
+foreach(class Variables Room Files)
+  string(TOLOWER ${class} name)
+  fdsm_user_test(private_state.${name} test_private_state.py CLASS ${class})
+endforeach()
+fdsm_user_test(private_state.kills test_private_state.py CLASS Kills SANITIZED ALSO_UNLENT)
+if(TARGET fdsm::fortran)
+  add_executable(test-protected-fortran protected.f90)
+  target_link_libraries(test-protected-fortran PRIVATE fdsm::fortran)
+  target_compile_options(test-protected-fortran PRIVATE $<$<Fortran_COMPILER_ID:GNU>:-std=gnu>) # For COMMON.
+  fdsm_user_test(private_state.fortran test_private_state.py CLASS Fortran SANITIZED)
+endif()

@@ -1,0 +1,320 @@
+"""fdsm_protect and fdsm_keep_file: state that stays outside the block."""
+
+import os
+import random
+import shutil
+import signal
+import sys
+import textwrap
+import time
+import unittest
+
+from user import BUILD, FDSM, SOURCE, Background, attempt, cluster, python_on, run
+
+sys.path.append(str(SOURCE / "tests" / "launch"))
+from jobs import JobTest, node_pid, rank_pid, steps  # noqa: E402
+
+PREAMBLE = """
+import fdsm, numpy, os, sys
+block = fdsm.attach()
+rank = block.rank
+def die():
+    block.barrier()
+    if rank == 0:
+        os.kill(os.getpid(), 9)
+    block.barrier()
+def first_time(name):
+    new = not os.path.exists(f"{name}-{rank}")
+    open(f"{name}-{rank}", "w").close()
+    return new
+def refusal(call, *arguments):
+    try:
+        call(*arguments)
+    except fdsm.Invalid as error:
+        return str(error)
+    sys.exit(f"{arguments} was accepted")
+def append(name, text):
+    with open(name, "a") as file:
+        file.write(text)
+"""
+
+
+class ScriptTest(JobTest):
+    def job(self, code, *options, ranks=2, size="16M", folder="c"):
+        command = FDSM, "run", "-n", ranks, "--size", size, "--dir", folder, *options, "--"
+        output = run(*command, sys.executable, "-c", PREAMBLE + textwrap.dedent(code), cwd=self.folder)
+        self.assertNotIn("Traceback", output)
+        return output
+
+    def text(self, name="log"):
+        return (self.folder / name).read_text()
+
+
+class Variables(ScriptTest):
+    SAVE = """
+        u = numpy.full(3000 + rank, rank + 1.0)
+        block.protect("u", u); block.restore(); block.checkpoint(5)
+        """
+    CHECK = """
+        u = numpy.zeros(3000 + rank)
+        block.protect("u", u)
+        assert block.restore() >= 5 and all(u == rank + 1)
+        """
+
+    def test_another_size_or_rank_count_is_refused_and_loses_nothing(self):
+        self.job(self.SAVE)
+        self.job(
+            """
+            u = numpy.zeros(7)
+            block.protect("u", u)
+            assert "size of 56 bytes" in refusal(block.restore) and not any(u)
+            refusal(block.checkpoint, 6)
+            block.unprotect("other")
+            refusal(block.checkpoint, 6)
+            """,
+            "--resume",
+        )
+        late = "block.restore(); print(refusal(block.protect, 'u', numpy.zeros(%s)))"
+        self.assertIn("of 24000 in the checkpoint", self.job(late % 7, "--resume"))
+        for ranks in 1, 3:
+            output = self.job(late % "3000 + rank", "--resume", ranks=ranks)
+            self.assertEqual(output.count("variables of 2 ranks"), ranks, output)
+        self.job(self.CHECK, "--resume")
+        self.job("u = numpy.ones(7); block.protect('u', u); block.restore(); assert all(u)", "--fresh")
+
+    def test_a_new_name_is_left_alone_and_one_that_is_not_protected_keeps_its_value(self):
+        self.job(self.SAVE)
+        new = "v = numpy.ones(9); block.protect('v', v); block.restore(); assert all(v); block.checkpoint(6)"
+        self.assertIn("lacks variable 'v'", self.job(new, "--resume"))
+        self.job(self.CHECK, "--resume")
+
+    def test_a_process_goes_back_moves_and_resizes(self):
+        self.job(
+            """
+            u = numpy.ones(5000)
+            block.protect("u", u); block.restore()
+            u += 1
+            assert block.restore() == 0 and all(u == 1)
+            block.checkpoint(1)
+            moved = u + 1
+            block.protect("u", moved); block.checkpoint_start(2)
+            moved += 1
+            assert block.restore() == 2 and all(moved == 2) and all(u == 1)
+            refusal(block.protect, "u", numpy.ones(3))
+            # Together they are many times the block.
+            for step in range(3, 80):
+                block.unprotect("u")
+                block.protect("u", u := numpy.full(2000 * step, step))
+                assert all(u == step)
+                if step % 10 == 9:
+                    block.checkpoint(step)
+            u[:] = 0
+            assert block.restore() == 79 and all(u == 79)
+            for bad in u[::2], b"text", 7, block.array("a", 4), numpy.array([None]):
+                refusal(block.protect, "bad", bad)
+            for name in "", "x" * 64, "a\\n":
+                refusal(block.protect, name, u)
+            """
+        )
+
+    def test_only_changed_pages_are_saved(self):
+        self.job(
+            """
+            u = numpy.random.random(500_000)
+            block.protect("u", u); block.restore()
+            def cost(step):
+                before = block.counter("saves")
+                block.checkpoint(step)
+                return block.counter("saves") - before
+            assert cost(1) > 900
+            u[123_456] = 0
+            assert 1 <= cost(2) < 10
+            """,
+            ranks=1,
+        )
+
+    def test_hundreds_of_names_outlive_a_restart(self):
+        self.job(
+            """
+            step = block.restore()
+            cells = [bytearray(index % 50) for index in range(100 * rank)]
+            for index, cell in enumerate(cells):
+                block.protect(str(index), cell)
+                assert cell == bytes([step * index]) * len(cell)
+                cell[:] = bytes([index]) * len(cell)
+            if step == 0:
+                block.checkpoint(1); die()
+            """,
+            ranks=3,
+        )
+
+    def test_a_clean_stop_takes_them_and_an_archive_carries_them_to_a_larger_block(self):
+        code = f"""
+            count = numpy.zeros(1000 + rank)
+            block.protect("count", count); block.keep_file("log")
+            first = step = block.restore()
+            if first == 0 and rank == 0:
+                os.system("{FDSM} stop --dir c")
+            while first == 0 or step < first + 3:
+                assert all(count == step)
+                step += 1; count += 1
+                append("log", "x"); block.step(step)
+            block.array("large", 20 << 20, "u1")[::4096] = 1
+            block.checkpoint(step)
+            assert os.path.getsize("log") == 2 * step
+            """
+        options = "--dir", "c", "--archive", "a", "--continue", "--"
+        program = sys.executable, "-c", PREAMBLE + textwrap.dedent(code)
+        status, output = attempt(FDSM, "run", "-n", 2, "--size", "16M", *options, *program, cwd=self.folder)
+        self.assertEqual(status, 75, output)
+        shutil.rmtree(self.folder / "c")
+        with open(self.folder / "log", "a") as log:
+            log.write("of steps that were lost with the disks")
+        self.job(code, "--archive", "a", "--continue", size="40M")
+
+    def test_a_dump_carries_them(self):
+        self.job(self.SAVE)
+        with cluster(self.folder / "c"):
+            run(FDSM, "dump", "--dir", "c", "image.fdsm", cwd=self.folder)
+        with cluster(self.folder / "d", 5, "32M"):
+            run(FDSM, "load", "--dir", "d", "image.fdsm", cwd=self.folder)
+            self.job(self.CHECK, "--resume", size="32M", folder="d")
+
+    def test_a_process_outside_a_job_may_use_two_handles(self):
+        both = "other = fdsm.attach(sys.argv[1]); u, v = numpy.zeros((2, 900))\n"
+        both += "block.protect('u', u); other.protect('v', v)\n"
+        with cluster(self.dir, 5):
+            for code in "u += 1; v += 2; other.checkpoint(3)", "block.restore(); assert all(u + v == 3)":
+                with python_on(self.dir, 0, both + code) as process:
+                    self.assertEqual(process.finish(), (0, ""))
+
+
+class Room(ScriptTest):
+    def test_a_block_that_is_too_small_says_so(self):
+        self.job(
+            """
+            assert "--size" in refusal(block.protect, "huge", bytearray(17 << 20))
+            block.array("first", 10 << 20, "u1"); block.restore()
+            assert "--size" in refusal(block.protect, "large", bytearray(7 << 20))
+            block.protect("small", bytearray(5 << 20))
+            assert "no room" in refusal(block.array, "second", 2 << 20, "u1")
+            block.array("third", 100); block.checkpoint(1)
+            assert list(block.arrays()) == ["first", "third"]
+            refusal(block.array, "#protected@0", 1)
+            """,
+            ranks=1,
+        )
+
+    def test_a_program_with_offsets_of_its_own_keeps_its_bytes(self):
+        self.job(
+            """
+            raw = block.map(); u = numpy.ones(9000)
+            block.protect("u", u); block.restore()
+            raw[: 15 << 20 : 999] = 7
+            block.checkpoint(1)
+            assert all(raw[: 15 << 20 : 999] == 7)
+            inside = int(numpy.flatnonzero(raw == 0x3F)[4000])
+            raw[inside] = 9
+            assert "block's end" in refusal(block.checkpoint, 2) and raw[inside] == 9
+            u += 1
+            assert block.restore() == 1 and all(u == 1)
+            """,
+            ranks=1,
+        )
+        full = "raw = block.map(); block.restore(); raw[-9] = 1; refusal(block.protect, 'u', bytearray(1))"
+        self.job(full + "; assert raw[-(1 << 20) :].sum() == 1", "--fresh", ranks=1)
+
+
+class Files(ScriptTest):
+    WRITE = """
+        block.keep_file("log")
+        if block.restore() == 0:
+            append("log", "kept,"); block.checkpoint(5); append("log", "after,")
+        """
+
+    def test_old_text_stays_and_lines_before_the_first_checkpoint_do_not_double(self):
+        (self.folder / "log").write_text("old,")
+        code = """
+            log = open("log", "r+"); log.seek(0, 2)
+            block.keep_file("log"); log.write("heading,")
+            if block.restore() == 0:
+                log.write("one,")
+                if first_time("early"):
+                    log.flush(); die()
+                block.checkpoint(1)
+            block.keep_file("later"); append("later", "two,")
+            if first_time("late"):
+                die()
+            log.write("two,"); log.close()
+            """
+        self.job(code, ranks=1)
+        self.assertEqual((self.text(), self.text("later")), ("old,heading,one,two,", "two,"))
+        self.assertEqual(self.text(".later.fdsm-cut"), "two,")
+        self.job(code, "--fresh", ranks=1)
+        self.assertEqual(self.text(), "old," + "heading,one,two," * 2)
+
+    def test_a_file_that_was_replaced_shortened_or_removed_is_left_alone(self):
+        log = self.folder / "log"
+        for text in "another file, and a longer one", "ke", None:
+            log.unlink(missing_ok=True)
+            self.job(self.WRITE, "--fresh", ranks=1)
+            log.write_text(text) if text else log.unlink()
+            self.assertIn("left as it is", self.job(self.WRITE, "--resume", ranks=1))
+            self.assertEqual(self.text() if log.exists() else None, text)
+
+    def test_a_branch_does_not_cut_its_parents_file_and_the_parent_still_does(self):
+        self.job(self.WRITE, "--archive", "a", ranks=1)
+        output = self.job(self.WRITE, "--archive", "a", "--from", 5, ranks=1, folder="branch")
+        self.assertIn("another job", output)
+        self.assertEqual(self.text(), "kept,after,")
+        self.job(self.WRITE, "--resume", ranks=1)
+        self.assertEqual(self.text(), "kept,")
+
+    def test_ranks_that_come_late_to_a_shared_file_cut_nothing_of_the_others(self):
+        code = """
+            first = block.restore()
+            for step in first + 1, first + 2:
+                for turn in reversed(range(block.ranks)):
+                    if turn == rank:
+                        block.keep_file("log"); append("log", f"{step}.{rank} ")
+                    block.barrier()
+                if step == first + 1:
+                    block.checkpoint(step)
+            """
+        self.job(code, ranks=2)
+        self.job(code, "--resume", ranks=3)
+        self.job(code, "--resume", ranks=1)
+        self.assertEqual(self.text(), "1.1 1.0 2.2 2.1 2.0 3.0 4.0 ")
+
+    def test_what_is_no_regular_file_is_refused(self):
+        os.mkfifo(self.folder / "pipe")
+        self.job("for path in '', '.', 'pipe', 'no/folder': refusal(block.keep_file, path)", ranks=1)
+
+
+class Kills(JobTest):
+    def test_variables_and_logs_are_right_through_kills_of_ranks_and_nodes(self):
+        job = self.enterContext(Background(*self.command(3), BUILD / "bin" / "test-protected", self.folder))
+        job.await_line("passed")
+        for kill in range(int(os.environ.get("KILLS", 6))):
+            time.sleep(random.random() / 20)  # To vary the moment.
+            os.kill((node_pid if kill % 2 else rank_pid)(self.dir, kill % 3), signal.SIGKILL)
+            self.await_restart(job)
+        output = self.finish(job)
+        self.assertNotRegex(output, "REFUSED|left as it is")
+        every = range(1, steps("ends", output)[0] + 1)
+        for rank in range(3):
+            self.assertEqual((self.folder / f"log{rank}").read_text().split(), list(map(str, every)))
+        lines = (self.folder / "log").read_text().splitlines()
+        self.assertCountEqual(lines, [f"{step} {rank}" for step in every for rank in range(3)])
+
+
+class Fortran(JobTest):
+    def test_variables_of_every_kind_and_a_unit_that_was_open_at_the_restore(self):
+        output = run(*self.command(2), BUILD / "bin" / "test-protected-fortran", self.folder / "log")
+        self.assertEqual(steps("began at", output), [5, 5], output)
+        lines = (self.folder / "log").read_text().splitlines()
+        self.assertEqual(lines, ["heading", *map(str, range(1, 11))])
+
+
+if __name__ == "__main__":
+    unittest.main()
