@@ -16,6 +16,7 @@ PageView Advice::view(PageId id) const {
   if (tenancy != nullptr && page->loaded() && !view.shared) {
     view.spare = page->version.generation < tenancy->view.generation || page->epoch <= (view.owned ? 1U : 0U);
   }
+  view.came_again = view.copy && page->came_again;
   const bool pulled = page->role == Role::none && coherence_.puller_.covers(id);
   if (pulled) view.asked = Access::read;
   view.coming = pulled;

@@ -22,6 +22,7 @@ struct PageView {
   /// It is here and took nothing from anyone: since the last reset, nobody has changed it, or no other node
   /// has asked to own it.
   bool spare = false;
+  bool came_again = false;  ///< The copy is as the last one was, which need not have gone.
 };
 
 class Advice {

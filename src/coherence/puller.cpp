@@ -160,7 +160,7 @@ bool Puller::take_copy(Page& page, const Pending& pull, msg::PushedPage& copy) {
   page.hint_trusted = page.hint == pull.owner;
   page.role = Role::reader;
   page.serial = pull.serial;
-  page.version = copy.version;
+  page.note_copy(copy.version);
   page.unsaved = page.restless = copy.unsaved;
   page.seen = true;
   page.read_once = false;

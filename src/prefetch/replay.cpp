@@ -96,7 +96,7 @@ void Replay::stop(bool at_meeting) {
     const bool planned = pushes_.handles(line.page);
     if (planned) line.until_test = 0;
     if (!at_meeting || !view.copy || planned) continue;
-    line.brief = returns_copy(line);
+    line.brief = returns_copy(line) && !view.came_again;
     if (line.brief) spent_.push_back(line.page);
   }
 }

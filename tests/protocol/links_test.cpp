@@ -122,7 +122,7 @@ Message about_a_page(Random& random, std::uint64_t kind) {
                 .bytes = bytes,
                 .version = version,
                 .unsaved = seldom()},
-      msg::Relay{subject, any(), {.serial = any()}, any(), 0, seldom()},
+      msg::Relay{subject, any(), {{.number = any()}, any()}, any(), 0, seldom()},
       msg::Grant{
           subject, any(), any(), 0, version, {bytes}, readers, std::vector<msg::Request>(seldom() ? 1 : 0)},
       msg::Invalidate{subject, any(), any(), {}, any(), readers},

@@ -56,6 +56,7 @@ struct Sequel {
   std::uint64_t number = 0;
   Version version;
   SharedBytes bytes;
+  Tenant tenant;
   std::vector<Reader> readers;
 };
 

@@ -25,6 +25,7 @@ void pair_fields(Kind& message, Sequel& sequel, auto&& visit) {
   } else if constexpr (std::same_as<Kind, Copy>) {
     visit(message.bytes, sequel.bytes);
   } else if constexpr (std::same_as<Kind, Relay>) {
+    visit(message.reader.tenant, sequel.tenant);
     visit(message.reader.serial, sequel.number);
   } else if constexpr (std::same_as<Kind, Grant>) {
     visit(message.body.bytes, sequel.bytes);
