@@ -42,6 +42,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Meetings in rounds, whose shape is found by trial](meeting-rounds.md) | current |
 | [Ranks of one machine meet on a board](board.md) | current |
 | [Programs as people write them](prefetch.md) | current |
+| [Runs of pages, by the shortest ways](runs-of-pages.md) | current |
 | [A planned order for shared pages](planned-order.md) | current |
 | [The first steps of a job](first-steps.md) | current, but for marks: see [lending-without-marks.md](lending-without-marks.md), and for snapshots: see [owners-extents.md](owners-extents.md) |
 

@@ -63,6 +63,8 @@ def run(options: argparse.Namespace, build: Path, nodes: int, folder: Path) -> F
             )
             running.callback(stop, process)
             launchers.append(process)
+        for process in launchers:
+            running.callback(process.terminate)  # All at once, since each waits for the others.
         ended_well = all(process.wait(options.timeout) == 0 for process in launchers)
     lines = (folder / "output").read_text().splitlines()
     if not ended_well:
