@@ -3,8 +3,19 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include "wire/frame.h"
+
 namespace fdsm::net {
 namespace {
+
+/// One that arrives in parts is copied.
+constexpr std::size_t longest_piece = 16 << 10;
+
+Result<std::size_t> piece_size(wire::Bytes start) {
+  Result<std::size_t> size = wire::frame_size(start);
+  if (size && *size <= sizeof(wire::FrameLength) + longest_piece + wire::Cipher::tag_size) return size;
+  return fail("it sent a sealed piece that is too long");
+}
 
 std::string take_openssl_error() {
   const char* reason = ERR_reason_error_string(ERR_peek_error());
@@ -114,7 +125,9 @@ Result<> TlsContext::check_settings() const {
   for (TlsSession* end : {&dialler, &acceptor, &dialler, &acceptor}) {
     wire::Buffer plain;
     wire::Buffer reply;
-    if (const Result<> done = end->receive(sent.bytes(), plain, reply); !done) {
+    Result<> done = end->receive(sent.bytes(), plain, reply);
+    if (done && end->established()) done = end->encrypt(wire::bytes_of(wire::Greeting{}), reply);
+    if (!done) {
       return fail("this host's OpenSSL settings forbid TLS 1.3 with a shared key, P-256 and AES-128-GCM (" +
                   done.error().message + "); set OPENSSL_CONF to a file that allows them");
     }
@@ -123,12 +136,8 @@ Result<> TlsContext::check_settings() const {
   return {};
 }
 
-TlsSession::TlsSession(const TlsContext& context, const wire::Greeting& identity, bool dialler,
-                       std::uint64_t records_per_key)
-    : key_(context.key_),
-      identity_(identity),
-      records_per_key_(records_per_key),
-      ssl_(SSL_new(context.context_.get())) {
+TlsSession::TlsSession(const TlsContext& context, const wire::Greeting& identity, bool dialler)
+    : key_(context.key_), identity_(identity), ssl_(SSL_new(context.context_.get())) {
   BIO* bio = ssl_ != nullptr ? BIO_new(TlsCallbacks::buffers()) : nullptr;
   if (bio == nullptr) throw std::bad_alloc{};
   BIO_set_data(bio, this);
@@ -144,39 +153,54 @@ TlsSession::~TlsSession() { SSL_free(ssl_); }
 Result<> TlsSession::receive(wire::Bytes received, wire::Buffer& plain, wire::Buffer& to_send) {
   input_ = received;
   output_ = &to_send;
-  // SSL_get_error would take anything that is left in this thread's queue for this session's failure.
-  if (ERR_peek_error() != 0) ERR_clear_error();
-  if (!established_) FDSM_TRY(shake_hands());
-  // There is room for any record, and OpenSSL reads no further than one, so nothing stays behind in it.
-  while (established_ && !input_.empty()) {
-    std::size_t count = 0;
-    const int status =
-        SSL_read_ex(ssl_, plain.room(SSL3_RT_MAX_PLAIN_LENGTH), SSL3_RT_MAX_PLAIN_LENGTH, &count);
-    if (status != 1) return check(status);
-    plain.extend(count);
+  if (!established()) FDSM_TRY(shake_hands());
+  while (theirs_) {
+    const auto piece = pieces_.next(input_, piece_size);
+    FDSM_TRY(piece);
+    if (!*piece) break;
+    const wire::Bytes sealed = wire::payload_of(**piece);
+    if (!theirs_->open(sealed, plain.room(sealed.size()))) return fail("its bytes were changed on their way");
+    plain.extend(sealed.size() - wire::Cipher::tag_size);
   }
   return {};
 }
 
 Result<> TlsSession::encrypt(wire::Bytes plain, wire::Buffer& to_send) {
-  output_ = &to_send;
-  records_ += 1 + plain.size() / SSL3_RT_MAX_PLAIN_LENGTH;
-  if (records_ > records_per_key_ && SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1) records_ = 0;
-  std::size_t count = 0;
-  if (SSL_write_ex(ssl_, plain.data(), plain.size(), &count) == 1) return {};
-  return fail("cannot encrypt: " + take_openssl_error());
+  bool sealed = true;
+  for (std::size_t size = 0; sealed && !plain.empty(); plain = plain.subspan(size)) {
+    size = std::min(plain.size(), longest_piece);
+    wire::append_frame(to_send, [&](wire::Buffer& out) {
+      std::byte* const room = out.room(size + wire::Cipher::tag_size);
+      sealed = ours_ && ours_->encrypt(plain.first(size), room) && ours_->seal(room + size);
+      out.extend(size + wire::Cipher::tag_size);
+    });
+  }
+  if (!sealed) return fail("cannot encrypt: " + take_openssl_error());
+  return {};
 }
 
 Result<> TlsSession::shake_hands() {
+  // SSL_get_error would take anything that is left in this thread's queue for this session's failure.
+  ERR_clear_error();
   const int status = SSL_do_handshake(ssl_);
   if (status != 1) return check(status);
   FDSM_TRY(check_key_shown());
-  established_ = true;
+  constexpr std::string_view label = "EXPORTER-fdsm";
+  std::array<wire::Cipher::Secret, 2> secrets{};  // The dialler's is first.
+  if (SSL_export_keying_material(ssl_, reinterpret_cast<unsigned char*>(&secrets), sizeof secrets,
+                                 label.data(), label.size(), nullptr, 0, 0) != 1)
+    return fail("TLS failed: " + take_openssl_error());
+  if (SSL_is_server(ssl_) == 1) std::swap(secrets[0], secrets[1]);
+  ours_.emplace(secrets[0], secrets[1]);
+  theirs_.emplace(secrets[1], secrets[0]);
+  // OpenSSL reads no further than the record that it needs, so nothing stays behind in it.
+  SSL_free(std::exchange(ssl_, nullptr));
   return {};
 }
 
 Result<> TlsSession::check_key_shown() const {
-  if (SSL_session_reused(ssl_) != 1) return fail("it did not prove that it has the cluster key");
+  if (!established() && SSL_session_reused(ssl_) != 1)
+    return fail("it did not prove that it has the cluster key");
   return {};
 }
 
@@ -192,7 +216,7 @@ Result<std::size_t> TlsSession::hello_size(wire::Bytes start) {
 
 Result<> TlsSession::check(int status) const {
   if (SSL_get_error(ssl_, status) == SSL_ERROR_WANT_READ) return {};
-  if (!established_ && means_wrong_key(ERR_peek_error())) {
+  if (means_wrong_key(ERR_peek_error())) {
     ERR_clear_error();
     return fail("it has a different cluster key; copy the file `key` of the cluster's folder to every host");
   }

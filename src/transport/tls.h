@@ -1,4 +1,5 @@
-// TLS 1.3 under the cluster's key, from buffer to buffer. It makes no system call.
+// A TLS 1.3 handshake under the cluster's key, and then pieces that are sealed with the secrets which it
+// exports. All goes from buffer to buffer, with no system call.
 #pragma once
 
 #include <openssl/types.h>
@@ -6,7 +7,9 @@
 #include <memory>
 
 #include "config/config.h"
+#include "wire/cipher.h"
 #include "wire/greeting.h"
+#include "wire/splitter.h"
 
 namespace fdsm::net {
 
@@ -26,16 +29,14 @@ class TlsContext {
 
 class TlsSession {
  public:
-  /// Both ends must name the same `identity`: the dialler's greeting. AES-GCM is good for 2^24.5 records a
-  /// key (RFC 8446, 5.5), and OpenSSL does not change keys by itself.
-  TlsSession(const TlsContext& context, const wire::Greeting& identity, bool dialler,
-             std::uint64_t records_per_key = 1U << 23);
+  /// Both ends must name the same `identity`: the dialler's greeting.
+  TlsSession(const TlsContext& context, const wire::Greeting& identity, bool dialler);
   ~TlsSession();
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
   /// The other end has proved that it has the key.
-  [[nodiscard]] bool established() const { return established_; }
+  [[nodiscard]] bool established() const { return theirs_.has_value(); }
   /// For an acceptor this holds once it has had the dialler's hello.
   [[nodiscard]] Result<> check_key_shown() const;
   /// The size of the record that holds a dialler's hello, for a Splitter.
@@ -53,10 +54,10 @@ class TlsSession {
 
   const ClusterKey& key_;
   wire::Greeting identity_;
-  std::uint64_t records_per_key_;
-  std::uint64_t records_ = 0;
-  SSL* ssl_ = nullptr;
-  bool established_ = false;
+  SSL* ssl_ = nullptr;  ///< Until it is established.
+  std::optional<wire::Cipher> ours_;
+  std::optional<wire::Cipher> theirs_;
+  wire::Splitter pieces_;
   wire::Bytes input_;
   wire::Buffer* output_ = nullptr;
 };

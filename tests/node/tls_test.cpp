@@ -1,4 +1,4 @@
-// A session against OpenSSL's own TLS, joined by buffers.
+// A session against OpenSSL's own handshake and docs/wire-format.md's pieces, joined by buffers.
 #include "transport/tls.h"
 
 #include <gtest/gtest.h>
@@ -13,7 +13,6 @@ namespace {
 using Data = std::vector<std::byte>;
 
 constexpr ClusterKey key{1};
-constexpr std::uint64_t records_per_key = 10;
 
 Data random_data(std::size_t size) {
   std::mt19937 random{static_cast<unsigned>(size)};
@@ -42,21 +41,39 @@ class Reference {
 
   SSL* ssl() { return ssl_.get(); }
 
-  Data receive(wire::Bytes received) {
+  /// Returns its reply.
+  Data shake_hands(wire::Bytes received) {
     BIO_write(SSL_get_rbio(ssl()), received.data(), static_cast<int>(received.size()));
-    Data plain(received.size() + 1);
-    std::size_t size = 0;
-    for (std::size_t count = 0; SSL_read_ex(ssl(), &plain[size], plain.size() - size, &count) == 1;)
-      size += count;
-    plain.resize(size);
-    return plain;
-  }
-
-  /// With whatever else it had to send.
-  Data encrypt(const Data& plain) {
-    if (!plain.empty()) SSL_write(ssl(), plain.data(), static_cast<int>(plain.size()));
+    SSL_do_handshake(ssl());
     Data sent(BIO_ctrl_pending(SSL_get_wbio(ssl())));
     BIO_read(SSL_get_wbio(ssl()), sent.data(), static_cast<int>(sent.size()));
+    return sent;
+  }
+
+  /// As this end sends it, or else as the other must.
+  Data encrypt(wire::Bytes plain, bool own = true) {
+    std::array<unsigned char, 32> secrets{};
+    SSL_export_keying_material(ssl(), secrets.data(), secrets.size(), "EXPORTER-fdsm", 13, nullptr, 0, 0);
+    if (own == (SSL_is_server(ssl()) == 1)) std::ranges::rotate(secrets, secrets.begin() + 16);
+    std::array<unsigned char, 64> keys{};
+    EVP_Q_mac(nullptr, "HMAC", nullptr, "SHA512", nullptr, secrets.data(), secrets.size(),
+              reinterpret_cast<const unsigned char*>("fdsm cipher"), 11, keys.data(), keys.size(), nullptr);
+    Data sent;
+    for (int size = 0; !plain.empty(); plain = plain.subspan(size)) {
+      size = static_cast<int>(std::min<std::size_t>(plain.size(), 16384));
+      const int length = size + 16;
+      sent.resize(sent.size() + 4 + length);
+      auto* const text = reinterpret_cast<unsigned char*>(&sent[sent.size() - length]);
+      std::memcpy(text - 4, &length, 4);
+      const std::array<std::uint64_t, 2> nonce{(own ? own_pieces_ : other_pieces_)++};
+      EVP_CIPHER_CTX* const gcm = EVP_CIPHER_CTX_new();
+      int count = 0;
+      EVP_EncryptInit(gcm, EVP_aes_128_gcm(), &keys[32], reinterpret_cast<const unsigned char*>(&nonce));
+      EVP_EncryptUpdate(gcm, text, &count, reinterpret_cast<const unsigned char*>(plain.data()), size);
+      EVP_EncryptFinal(gcm, text + size, &count);
+      EVP_CIPHER_CTX_ctrl(gcm, EVP_CTRL_AEAD_GET_TAG, 16, text + size);
+      EVP_CIPHER_CTX_free(gcm);
+    }
     return sent;
   }
 
@@ -72,24 +89,27 @@ class Reference {
 
   std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_{SSL_CTX_new(TLS_method()), SSL_CTX_free};
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_{SSL_new(context_.get()), SSL_free};
+  std::uint64_t own_pieces_ = 0;
+  std::uint64_t other_pieces_ = 0;
 };
 
 struct Connection {
-  explicit Connection(bool dialler) : session{context, {}, dialler, records_per_key}, reference{!dialler} {
+  explicit Connection(bool dialler) : session{context, {}, dialler}, reference{!dialler} {
+    wire::Buffer reply;
     for (int round = 0; round < 3; ++round) {
-      wire::Buffer reply;
-      EXPECT_TRUE(session.receive(reference.encrypt({}), plain, reply));
-      reference.receive(reply.bytes());
+      Data sent = reference.shake_hands(std::exchange(reply, {}).bytes());
+      // The first piece may come with the end of the handshake.
+      if (SSL_is_init_finished(reference.ssl()) == 1)
+        std::ranges::copy(reference.encrypt(Data(1)), std::back_inserter(sent));
+      EXPECT_TRUE(session.receive(sent, plain, reply));
     }
-    EXPECT_TRUE(session.established());
+    EXPECT_TRUE(session.established() && !plain.empty());
   }
 
-  /// Returns how many bytes that took.
-  std::size_t send(const Data& message) {
+  void send(const Data& message) {
     wire::Buffer sent;
     EXPECT_TRUE(session.encrypt(message, sent));
-    EXPECT_EQ(reference.receive(sent.bytes()), message);
-    return sent.size();
+    EXPECT_TRUE(std::ranges::equal(sent.bytes(), reference.encrypt(message, false)));
   }
 
   [[nodiscard]] bool receive(wire::Bytes sent, std::size_t at_a_time = SIZE_MAX) {
@@ -129,32 +149,9 @@ TEST_P(Tls, AgreesWithOpensslHoweverTheBytesAreCut) {
   for (int record = 0; record < 300; ++record) connection.expect_arrival(Data(7));
 }
 
-TEST_P(Tls, PaddingIsRemovedAndZerosOfTheContentAreNot) {
-  SSL_set_block_padding(connection.reference.ssl(), 512);
-  connection.expect_arrival(Data(7));
-}
-
 TEST_P(Tls, AnUnrelatedErrorInTheThreadDoesNotBreakAConnection) {
   ERR_raise(ERR_LIB_USER, 1);
   connect().expect_arrival(random_data(1));
-}
-
-TEST_P(Tls, KeysChangeBeforeTheyWearOut) {
-  const std::size_t usual = connection.send(random_data(1));
-  std::uint64_t changes = 0;
-  for (std::uint64_t record = 1; record < 4 * records_per_key; ++record) {
-    if (connection.send(random_data(1)) > usual) ++changes;
-  }
-  EXPECT_EQ(changes, 3);
-}
-
-TEST_P(Tls, FollowsTheOtherEndsChangeOfKeyAndChangesItsOwnOnRequest) {
-  const std::size_t usual = connection.send(random_data(1));
-  for (const int request : {SSL_KEY_UPDATE_NOT_REQUESTED, SSL_KEY_UPDATE_REQUESTED}) {
-    ASSERT_EQ(SSL_key_update(connection.reference.ssl(), request), 1);
-    connection.expect_arrival(random_data(100));
-    EXPECT_EQ(connection.send(random_data(1)) > usual, request == SSL_KEY_UPDATE_REQUESTED);
-  }
 }
 
 TEST_P(Tls, NoByteOfARecordCanBeChanged) {
@@ -185,15 +182,13 @@ TEST_P(Tls, ARecordCannotBeRepeatedSkippedOrSentBack) {
 }
 
 TEST_P(Tls, ImpossibleLengthsAndAlertsEndTheConnection) {
-  for (const unsigned length : {0U, 16U, 16402U, 65535U}) {
-    Data record{std::byte{23}, std::byte{3}, std::byte{3}, static_cast<std::byte>(length >> 8),
-                static_cast<std::byte>(length)};
-    // A length within the standard's limit may be judged only once the body is there.
-    if (length <= SSL3_RT_MAX_TLS13_ENCRYPTED_LENGTH) record.resize(record.size() + length);
-    EXPECT_FALSE(connect().receive(record)) << length;
+  for (const std::uint32_t length : {0U, 15U, 16401U, UINT32_MAX}) {
+    Data piece(sizeof length + 15);
+    std::memcpy(piece.data(), &length, sizeof length);
+    EXPECT_FALSE(connect().receive(piece)) << length;
   }
   SSL_shutdown(connection.reference.ssl());
-  EXPECT_FALSE(connection.receive(connection.reference.encrypt({})));
+  EXPECT_FALSE(connection.receive(connection.reference.shake_hands({})));
   EXPECT_TRUE(connection.plain.empty());
 }
 
