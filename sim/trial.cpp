@@ -38,6 +38,7 @@ Settings choose_settings(Random& random, std::size_t hosts) {
   if (random.percent(40)) settings.parcel_bytes = random.between(1, 3 * page_size);
   // The defaults are far above what a few hosts reach.
   settings.crowd = random.one_of<std::size_t>({1, 2, 3, 24});
+  settings.least_behind_gateways = 2;
   settings.line_lead = std::min(settings.crowd, settings.line_lead);
   settings.tolerated_waste = random.one_of({0, 1, 16});
   if (random.percent(50)) settings.direct_peers = random.one_of<std::size_t>({0, 2, 2});

@@ -89,6 +89,7 @@ namespace fdsm {
   X(urges, "Times that a late request from outside the job told a keeper not to wait")             \
   X(races, "Times that several ways to a node were tried at once")                                 \
   X(batches_relayed, "Batches passed on between nodes that cannot reach each other")               \
+  X(batches_as_gateway, "Batches passed on between this machine and another")                      \
   X(messages_resent, "Messages sent again for want of an acknowledgement")                         \
   X(messages_refused, "Messages that were late or made no sense")                                  \
   X(resident_pages, "Pages in memory now")                                                         \

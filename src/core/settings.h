@@ -36,6 +36,7 @@ struct Tuning {
   bool seat_writers = true;   ///< Keeps one of a checkpoint's three copies on its writer's machine.
   bool shared_memory = true;  ///< Between nodes of one address, in place of TCP.
   bool rank_sockets = true;   ///< Ranks that share no memory connect to each other.
+  bool gateways = true;       ///< The nodes of two machines share a connection.
   bool compress = true;       ///< Batches for other machines.
   /// The least time that a contended page stays after a fault.
   Duration hold = std::chrono::microseconds{20};
@@ -83,6 +84,8 @@ struct Settings {
   double leases_before_rest = 16;
   /// A restore also resets unchanged shards that the last attempt wrote, so that their writers need not wait.
   bool expect_writers_back = true;
+  /// On a machine with fewer nodes, gateways save too few packets for the processor time that they take.
+  std::size_t least_behind_gateways = 3;
   /// A node starts no reset that can wait while those that it runs have this many versions to go through.
   std::size_t versions_in_resets = 32768;
   /// Smaller shards, in pages, are not worth a reset that seats their writer.

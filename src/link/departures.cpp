@@ -176,7 +176,7 @@ void Links::hand_over(Batch batch, Link& link) {
   if (batch.in_round) {
     schedule(hop);
   } else {
-    batch.way == Way::relay ? depart_soon(hop) : rounds_.hurry(hop.node);
+    batch.way >= Way::relay ? depart_soon(hop) : rounds_.hurry(hop.node);
   }
   hop.enclosures.push_back(std::move(batch));
 }

@@ -100,6 +100,7 @@ void Links::post_bulk(NodeId to, Message message) {
 
 void Links::follow_hosts() {
   rounds_.follow_hosts();
+  routes_.gateways().follow_hosts();
   self_.host_list = digest_of(context_.hosts);
 }
 
@@ -245,6 +246,13 @@ void Links::pass_on(Batch batch) {
   const NodeId next = batch.to.node;
   if (batch.way == Way::direct || raw(next) >= context_.hosts.size()) return;
   const bool first_hop = batch.via == context_.self.node && batch.waypoints.empty();
+  if (batch.way == Way::gateway && batch.detours == 0) {
+    ++context_.counters.batches_as_gateway;
+    Link& onward = link(
+        first_hop && !context_.same_machine(next) ? routes_.gateways().at(next, context_.self.node) : next);
+    onward.enclosures.push_back(std::move(batch));
+    return depart_soon(onward);
+  }
   if (!first_hop || batch.way == Way::relay) ++context_.counters.batches_relayed;
   if (!first_hop) return passing_.push_back(std::move(batch));
   if (batch.in_round) {

@@ -8,7 +8,7 @@ namespace {
 
 /// The transport closes a connection that is idle for two minutes.
 constexpr Duration connection_life = std::chrono::seconds{100};
-constexpr std::array all_ways{Way::direct, Way::row, Way::column, Way::relay};
+constexpr std::array priced_ways{Way::direct, Way::row, Way::column, Way::relay};
 
 /// One end's row is the other's column.
 Way reverse(Way way) { return way == Way::row ? Way::column : way == Way::column ? Way::row : way; }
@@ -66,7 +66,7 @@ bool Routes::doubtful(NodeId hop) const {
 bool Routes::detoured(NodeId hop) const {
   if (!late(hop)) return false;
   const Route& route = *routes_.find(hop);
-  return !route.stands_aside && std::ranges::any_of(all_ways, [&](Way way) {
+  return !route.stands_aside && std::ranges::any_of(priced_ways, [&](Way way) {
     return !suspect(route, way) && route[way].echoed >= route[Way::direct].asked;
   });
 }
@@ -100,7 +100,7 @@ std::optional<NodeId> Routes::hop(const Route& route, Way way) const {
 
 Routes::Offers Routes::offers(const Route& route) const {
   Offers offers;
-  for (const Way way : all_ways) {
+  for (const Way way : priced_ways) {
     const auto first = hop(route, way);
     if (!first) continue;
     const Shape own = suspect(route, way) ? Shape::suspect : Shape::sound;
@@ -150,6 +150,8 @@ RoutePlan Routes::plan(NodeId peer, const Cargo& cargo) {
     route.busy_until =
         std::min(std::max(route.busy_until, context_.now) + lease / 16, context_.now + 2 * lease);
   }
+  const bool calm = offers[raw(plan.path.way)].shape == Shape::sound && !way_back && !route.search.due;
+  if (calm && try_gateways(route, cargo, plan)) return plan;
   plan.path.way == Way::direct ? pay_for_direct(route) : use_as_hop(plan.path.hop);
 
   if (way_back && way_back != plan.path) plan.trials.push_back(*way_back);
@@ -161,6 +163,23 @@ RoutePlan Routes::plan(NodeId peer, const Cargo& cargo) {
               (untried && awaited && !strained(route) && route.grace == Duration{} && probes_.take(peer));
   plan.race ? add_race(route, offers, plan) : add_retest(route, offers, plan);
   return plan;
+}
+
+// Only in rounds, whose heartbeats go on testing another way.
+bool Routes::try_gateways(Route& route, const Cargo& cargo, RoutePlan& plan) {
+  const bool light = cargo.bytes > 0 && cargo.bytes < heavy;
+  const bool follows = cargo.ahead == Way::gateway && (cargo.bytes > 0 || cargo.prompt);
+  if (!rounds_.active() || !(light || follows)) return false;
+  const std::optional<NodeId> hop = gateways_.first_hop(route.peer);
+  if (!hop) return false;
+  if (context_.same_machine(*hop)) use_as_hop(*hop);
+  if (doubtful(*hop)) return false;
+  const Trail& trail = route[Way::gateway];
+  if (!suspect(route, Way::gateway) && trail.echoed >= route.doubted)
+    return plan.path = {Way::gateway, *hop}, true;
+  if (context_.now - trail.sent_at > 2 * context_.timing.lease && probes_.take(route.peer))
+    plan.trials.push_back({Way::gateway, *hop});
+  return false;
 }
 
 // The way that would be the cheapest is tried again, less often the longer it has failed.
@@ -220,6 +239,10 @@ NodeId Routes::onward(NodeId peer) {
 bool Routes::abandoned(NodeId peer, Way way) {
   const Route& route = this->route(peer);
   if (way == Way::direct && !suspect(route, way)) return false;
+  if (way == Way::gateway) {
+    const std::optional<NodeId> hop = gateways_.first_hop(peer);
+    return !hop || doubtful(*hop) || suspect(route, way);
+  }
   const Offers offers = this->offers(route);
   return offers[raw(way)].shape != Shape::sound && best(offers).shape == Shape::sound;
 }
@@ -276,13 +299,13 @@ void Routes::take_arrival(const Batch& batch) {
       scouts_rest_until_ = std::max(scouts_rest_until_, now + context_.timing.suspect);
     next_tip_at_ = now + context_.timing.resend;
   }
-  if (batch.prompt && (batch.way != Way::direct || !route.way_back))
+  if (batch.prompt && batch.way != Way::gateway && (batch.way != Way::direct || !route.way_back))
     route.way_back = {reverse(batch.way), batch.way == Way::direct ? route.peer : batch.via};
 }
 
 void Routes::take_echoes(const Batch& batch) {
   Route& route = this->route(batch.from.node);
-  for (const Way way : all_ways) {
+  for (const Way way : {Way::direct, Way::row, Way::column, Way::relay, Way::gateway}) {
     const std::uint64_t number = batch.echoes.newest[raw(way)];
     if (number > route.next_number || !route[way].take_echo(number, context_.now)) continue;
     if (way == Way::direct) route.connected_until = context_.now + connection_life;

@@ -1,6 +1,7 @@
 // Which way a batch goes. Each peer has up to four: directly, through either corner of the square that the
 // nodes form, or through a relay. Of those that work, a batch takes the cheapest. While none is known to
-// work, empty batches race along several, and the first echo wins.
+// work, empty batches race along several, and the first echo wins. Gateways stand in for a way that works,
+// for as long as they do too, and have no part in a search.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -8,6 +9,7 @@
 
 #include "core/per_node.h"
 #include "routes/allowance.h"
+#include "routes/gateways.h"
 #include "routes/probe_budget.h"
 #include "routes/rounds.h"
 #include "routes/route.h"
@@ -46,6 +48,7 @@ class Routes {
   [[nodiscard]] std::optional<Path> corner(NodeId peer);
   /// Where other nodes' batches for that peer go next. Their senders cannot see that this hop is broken.
   [[nodiscard]] NodeId onward(NodeId peer);
+  [[nodiscard]] Gateways& gateways() { return gateways_; }
   /// As a batch leaves. A trial shares its number with the next batch that is not one.
   void stamp(Batch& batch, Path path);
 
@@ -117,6 +120,8 @@ class Routes {
   [[nodiscard]] Offers offers(const Route& route) const;
   [[nodiscard]] static const Offer& best(std::span<const Offer> offers);
   void use_as_hop(NodeId node) { route(node).is_hop = true; }
+  /// True if the plan now takes them.
+  [[nodiscard]] bool try_gateways(Route& route, const Cargo& cargo, RoutePlan& plan);
   void add_retest(Route& route, const Offers& offers, RoutePlan& plan);
 
   // prices.cpp
@@ -142,6 +147,7 @@ class Routes {
   Context& context_;
   Rounds& rounds_;
   ProbeBudget& probes_;
+  Gateways gateways_{context_};
   PerNode<Route> routes_;
   Allowance dials_;
   Allowance lone_packets_;

@@ -1,0 +1,53 @@
+// Batches that share one connection between two machines.
+#include "story.h"
+
+namespace fdsm::sim {
+namespace {
+
+/// 40 machines of three nodes, which have read all over. The writer and the reader share no row or column.
+class Gateway : public testing::Test {
+ protected:
+  Gateway() {
+    const Layout& layout = story.cluster().layout();
+    for (const NodeId node : {writer, reader}) {
+      Process& process = story.attach(node);
+      for (std::uint64_t page = 0; page < layout.block_pages(); page += layout.shard_pages())
+        story.begin(process.read(PageId{page}));
+    }
+    story.fabric().tap = [this](NodeId from, NodeId to, const Batch& batch) {
+      if (batch.way == Way::gateway && batch.from.node == writer && batch.to.node == reader)
+        hops.emplace(from, to);
+      return true;
+    };
+    story.wait(2s);
+  }
+
+  bool exchange() {
+    hops.clear();
+    ++value;
+    return story.store(mapper, value) && story.read(reader) == value;
+  }
+
+  static constexpr NodeId writer{0};
+  static constexpr NodeId reader{41};
+  const std::set<std::pair<NodeId, NodeId>> way{
+      {writer, NodeId{1}}, {NodeId{1}, NodeId{40}}, {NodeId{40}, reader}};
+  std::set<std::pair<NodeId, NodeId>> hops;
+  std::uint64_t value = 0;
+  Story story{120, 1, 512, 3};
+  Process& mapper = story.map(writer);
+};
+
+TEST_F(Gateway, OneThatStopsIsGoneRoundAndIsUsedAgainOnceItIsBack) {
+  ASSERT_TRUE(exchange() && exchange());
+  EXPECT_EQ(hops, way);
+  story.pause(NodeId{40});
+  EXPECT_TRUE(exchange() && exchange());
+  story.host(NodeId{40}).resume();
+  for (const Time until = story.now() + 3 * Story::lease; story.now() < until; story.wait(100ms))
+    ASSERT_TRUE(exchange());
+  EXPECT_EQ(hops, way);
+}
+
+}  // namespace
+}  // namespace fdsm::sim
