@@ -299,9 +299,10 @@ void Job::give_lanes(Rank& rank, std::size_t index) {
 Task Job::meet_on_lanes(Rank& rank, const call::Barrier& call, Board::Number number, bool quiet) {
   LaneMeetings& lanes = *rank.lanes;
   quiet ? lanes.arrive(number, call, world_.now()) : lanes.stay_away(number);
+  const Time patient_until = world_.now() + 20ms;
   while (lanes.look() == Board::Verdict::waits) {
     co_await rank.process.sleep(random_.scaled(300us));
-    if (random_.below(32 * rank_count_) == 0) lanes.give_up();
+    if (random_.below(32 * rank_count_) == 0 || world_.now() > patient_until) lanes.give_up();
   }
   world_.count(lanes.look() == Board::Verdict::passed ? "meetings on lanes" : "meetings that left the lanes");
 }

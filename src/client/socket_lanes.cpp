@@ -112,7 +112,8 @@ class SocketLane {
     Fd socket = tcp_socket(to.any.sa_family);
     const int on = 1;
     ::setsockopt(socket.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
-    (void)::bind(socket.get(), &from.any, sizeof from);
+    if (from.any.sa_family == to.any.sa_family && ::bind(socket.get(), &from.any, sizeof from) != 0)
+      return fail();
     LaneHello hello{own.name, {}};
     if ((::connect(socket.get(), &to.any, sizeof to) != 0 && errno != EINPROGRESS) ||
         !ours_.seal(hello.empty_frame.data()))

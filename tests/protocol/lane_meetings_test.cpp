@@ -44,7 +44,7 @@ class LaneJob {
     process.join({1, rank, nodes_});
     return process;
   }
-  void arrive(std::uint32_t rank, std::uint64_t round, std::optional<call::Barrier> call = {}) {
+  void arrive(std::uint32_t rank, std::uint64_t round, const std::optional<call::Barrier>& call = {}) {
     lanes[rank].arrive(Board::Number{next_ + round}, call.value_or(known(rank, round).call), story.now());
   }
   void all_arrive(std::uint64_t round) {
