@@ -41,6 +41,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Meetings, sums and the barrier's shape](collectives.md) | current, but for the shape: see [meeting-rounds.md](meeting-rounds.md) |
 | [Meetings in rounds, whose shape is found by trial](meeting-rounds.md) | current |
 | [Ranks of one machine meet on a board](board.md) | current |
+| [Ranks meet and pass strips on sockets of their own](rank-sockets.md) | current |
 | [Programs as people write them](prefetch.md) | current |
 | [Runs of pages, by the shortest ways](runs-of-pages.md) | current |
 | [A planned order for shared pages](planned-order.md) | current |
@@ -77,6 +78,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [TLS records outside OpenSSL, and back in](tls-records.md) | current |
 | [Shared memory between the nodes of one machine](rings.md) | current |
 | [Couriers](couriers.md) | current |
+| [One connection between two machines](gateways.md) | current |
 | [One rule for routes, and the late answers](routes.md) | current |
 | [Overload](overload.md) | current |
 | [Readers of many shards go by their keepers' lists](lists.md) | current |

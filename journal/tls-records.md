@@ -35,3 +35,10 @@ kernel's TLS would be the way to get it back. On one machine with the rings off,
 | --- | --- | --- |
 | Tidewater, 64 nodes, faults a CPU-second | 17,392 (15,426 to 17,599) | 15,734 (13,765 to 15,755) |
 | Zipf calls a second | 94,119 (87,588 to 105,021) | 89,530 (67,220 to 92,535) |
+
+## Out again, with the ranks' cipher
+
+[Ranks' lanes](rank-sockets.md) need a framing outside TLS anyway. Nodes now use the same one, with secrets that the handshake exports, and OpenSSL's AES-GCM. That adds about 30 lines,
+and a connection keeps no TLS session. The tests hold it against OpenSSL's own handshake and a second sealer that follows the documented format.
+
+Tidewater on 32 nodes, four an address, took 48.9 and 46.5 µs of processor time a fault before, and 42.1 and 41.3 after, in turns on a busy machine.
