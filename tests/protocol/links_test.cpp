@@ -148,7 +148,7 @@ TEST_F(TwoLinks, RunsArriveAsTheirPagesMessagesInOrderAlthoughBatchesAreLost) {
     if (busy && random.percent(20)) one.sent.clear();
     other.turn(one, tick);
     for (Delivery& delivery : other.links.take_deliveries()) {
-      const auto note = [&](Message single) { arrived.push_back(show(single)); };
+      const auto note = [&](auto single) { arrived.push_back(show(Message{std::move(single)})); };
       std::visit([&](auto& run) { msg::expand(std::move(run), note); }, delivery.message);
     }
   }

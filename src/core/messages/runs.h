@@ -42,7 +42,7 @@ void swap_fields(Kind& message, Sequel& sequel) {
 
 /// Visits the message of each page.
 template <class Kind>
-void expand(Kind message, auto&& visit) {
+void expand(Kind message, auto&& visit) {  // NOLINT(*-unnecessary-value-param): most visitors take it.
   if constexpr (NamesRuns<Kind>) {
     for (Sequel& sequel : std::exchange(message.sequels, {})) {
       Sequel own;
