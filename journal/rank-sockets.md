@@ -35,6 +35,7 @@ A ticket that is not used costs each rank a packet to every partner. So rank 0 g
 
 So the sum has reached MPI. The stencil is still over 1.5 times its time, and the ocean has not been shown to gain on one address.
 With compilers on the ranks' own cores, three runs of the sum had medians of 1,100 to 1,260 µs, against MPI's 59, and 99th percentiles of 6 ms against its 8. The likely cause is that these ranks sleep, where MPI's poll.
+Under that load one run of the ocean took 287 ms a step on lanes, and the next 96 through the nodes. **That loss is open.** A node asks for short slices, and so interrupts a compiler when it wakes; a rank does not.
 
 One subcycle of the ocean, 8 ranks, in µs. Single runs on a busy machine.
 
