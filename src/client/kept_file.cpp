@@ -30,9 +30,10 @@ struct FileNote {
 
   std::array<char, 8> format{'f', 'd', 'k', 'e', 'p', 't', '1', '\n'};
   std::uint64_t work = 0;
-  std::uint64_t file_id = 0;  ///< Hosts may have different files under one path.
-  std::uint64_t rank = 0;     ///< Who has kept it, or `several`.
-  FileEnd first;              ///< For checkpoints that lack it.
+  std::uint64_t file_id = 0;     ///< Hosts may have different files under one path.
+  std::uint64_t rank = 0;        ///< Who has kept it, or `several`.
+  FileEnd first;                 ///< For checkpoints that lack it.
+  std::uint64_t first_step = 0;  ///< Of the last checkpoint at that time.
   std::array<std::uint64_t, 3> restore{};
   std::uint64_t was_cut = 0;  ///< By that restore.
 };
@@ -137,11 +138,14 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
     ARRAYS_TRY(records);
     const auto of_others =
         std::erase_if(*records, [&](const FileRecord& record) { return record.work != noted.work; });
+    // As when a rank comes back to a host's own disk. Checkpoints in between have had more than `first`.
+    const bool was_left = !records->empty() && records->front().step > noted.first_step;
     std::erase_if(*records,
                   [&](const FileRecord& record) { return !is_new && record.file_id != noted.file_id; });
     const FileEnd end = records->empty() ? noted.first : records->front().end;
     const bool is_known = !is_new || !records->empty();
-    const auto fits = is_known ? or_refusal(file->has_grown_from(end)) : false;
+    const auto fits =
+        is_known && !(was_left && records->empty()) ? or_refusal(file->has_grown_from(end)) : false;
     ARRAYS_TRY(fits);
     noted.was_cut = *fits && file->end().length > end.length ? 1 : 0;
     if (!*fits) {
@@ -154,11 +158,15 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
       }
       noted.file_id = new_file_id();
       noted.first = file->end();
+      noted.first_step = job.step;
       return or_refusal(file->sync());
     }
-    if (is_new)
-      noted = {noted.format, noted.work,   records->front().file_id, FileNote::several, end,
-               restore,      noted.was_cut};
+    if (is_new) {
+      noted.file_id = records->front().file_id;
+      noted.rank = FileNote::several;
+      noted.first = end;
+      noted.first_step = job.step;
+    }
     if (noted.was_cut == 0) return {};
     // Nothing then shows that the bytes were written by steps that will be repeated.
     if (records->empty() || records->front().step != job.step || end.length == 0)
@@ -183,7 +191,10 @@ Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t s
     const auto job = job::read_record(*self.link);
     if (!job) return arrays::refuse(last_error(), raw(job.error()));
     const auto note = change_note(self, path_, work_of(self, *job), [&](FileNote& noted) {
-      if (noted.file_id == 0) std::tie(noted.file_id, noted.first) = std::pair{new_file_id(), file->end()};
+      if (noted.file_id != 0) return Checked<void>{};
+      noted.file_id = new_file_id();
+      noted.first = file->end();
+      noted.first_step = step;
       return Checked<void>{};
     });
     ARRAYS_TRY(note);

@@ -27,7 +27,7 @@ int main(int argc, char** argv) try {
   fill(0);
   block.protect("field", field);
   const std::string own_name = folder + "/log" + std::to_string(rank);
-  std::ofstream{own_name, std::ios::app};
+  std::ofstream{own_name, std::ios::app}.close();
   std::ofstream own{own_name, std::ios::in | std::ios::ate};
   block.keep_file(own_name, own);
 

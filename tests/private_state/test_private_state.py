@@ -262,6 +262,19 @@ class Files(ScriptTest):
             self.assertIn("left as it is", self.job(self.WRITE, "--resume", ranks=1))
             self.assertEqual(self.text() if log.exists() else None, text)
 
+    def test_a_rank_that_comes_back_to_its_first_hosts_disk_cuts_no_saved_line(self):
+        code = """
+            step = block.restore()
+            block.keep_file("disk/log"); append("disk/log", str(step)); block.checkpoint(step + 1)
+            """
+        disk = self.folder / "disk"
+        for host in "a", "b", "a":
+            (self.folder / host).mkdir(exist_ok=True)
+            (self.folder / host).rename(disk)
+            self.job(code, "--resume", ranks=1)
+            disk.rename(self.folder / host)
+        self.assertEqual((self.text("a/log"), self.text("b/log")), ("02", "1"))
+
     def test_a_branch_does_not_cut_its_parents_file_and_the_parent_still_does(self):
         self.job(self.WRITE, "--archive", "a", ranks=1)
         output = self.job(self.WRITE, "--archive", "a", "--from", 5, ranks=1, folder="branch")
