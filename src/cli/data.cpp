@@ -16,9 +16,6 @@ namespace fdsm::cli {
 void DataOptions::add_to(CLI::App& command, const std::string& file_help) {
   command.add_option("FILE", file, file_help)->required();
   add_dir(command, dir);
-  command.add_option("--array", array, "One array, instead of the whole block")
-      ->check(not_empty)
-      ->type_name("NAME");
   static const std::map<std::string, Format> formats{
       {"image", Format::image}, {"npy", Format::npy}, {"raw", Format::raw}};
   command

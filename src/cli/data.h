@@ -22,6 +22,7 @@ struct DataOptions {
   bool salvage = false;
   bool quiet = false;
 
+  /// All but --array.
   void add_to(CLI::App& command, const std::string& file_help);
   /// As chosen, or else by the file's name and by whether an array is meant.
   [[nodiscard]] Result<Format> format(bool name_must_fit) const;

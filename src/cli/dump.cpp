@@ -10,6 +10,7 @@
 #include "dump/tiled.h"
 #include "dump/versions.h"
 #include "job/pin.h"
+#include "system/files.h"
 
 namespace fdsm::cli {
 namespace {
@@ -17,21 +18,35 @@ namespace {
 /// A try is void if a job starts, or what it reads is written or rearranged meanwhile.
 constexpr int most_tries = 5;
 
+/// One file of a dump. There are several only if each has an array.
+struct DumpTarget {
+  std::string file;
+  std::optional<std::string> array;
+  Format format{};
+  // Once it is written.
+  std::uint64_t size = 0;
+  std::string outcome{};
+};
+
 class Dump {
  public:
-  Dump(DataOptions options, Format format, const DataSession& session)
-      : options_(std::move(options)), format_(format), session_(session) {}
+  Dump(DataOptions options, std::vector<DumpTarget> targets, const DataSession& session)
+      : options_(std::move(options)), targets_(std::move(targets)), session_(session) {}
 
   /// Before the first try.
   Result<> note_record() {
     return session_.job().map([&](const job::JobRecord& record) { first_ = record; });
   }
 
-  /// False if the try was void. The file is then as it was.
+  /// False if the try was void. The files are then as they were.
   Result<bool> try_once() {
-    FDSM_TRY(array_once_settled());
-    auto file = dump::OutputFile::create(options_.file);
-    FDSM_TRY(file);
+    std::vector<dump::OutputFile> files;
+    for (const DumpTarget& target : targets_) {
+      FDSM_TRY(array_once_settled(target));
+      auto file = dump::OutputFile::create(target.file);
+      FDSM_TRY(file);
+      files.push_back(std::move(*file));
+    }
     const auto pin = pin_running_job();
     FDSM_TRY(pin);
     const auto found = session_.job();
@@ -48,17 +63,23 @@ class Dump {
     const bool restored = !*pin && step_;
     const auto stamp = in_words(arrays::Stamp::read(session_.cluster()));
     FDSM_TRY(stamp);
-    const auto size = *pin || options_.as_is ? write(*file, *pin ? (*pin)->pin : Pin{}, *before)
-                                             : write_one_moment(*file, *before);
+    const auto written = *pin || options_.as_is
+                             ? write_all(files, *pin ? (*pin)->pin : Pin{}, *before).map([] { return true; })
+                             : write_one_moment(files, *before);
     auto stood_still = *pin ? in_words(job::unpin(session_.connection(), **pin, session_.cluster().timeout))
                             : no_job_since(*before, *stamp, restored);
-    if (!*pin && stood_still && *stood_still) stood_still = same_cuts_since(*stamp);
+    for (const DumpTarget& target : targets_) {
+      if (!*pin && stood_still && *stood_still) stood_still = same_cuts_since(target, *stamp);
+    }
     if (stood_still && !*stood_still) return false;
-    FDSM_TRY(size);
+    FDSM_TRY(written);
     FDSM_TRY(stood_still);
-    if (!*size) return false;
-    FDSM_TRY(file->commit(**size));
-    say(fmt::format("wrote {}: {}{}", options_.file, outcome_, describe_step(*before)));
+    if (!*written) return false;
+    for (std::size_t index = 0; index < files.size(); ++index) {
+      const DumpTarget& target = targets_[index];
+      FDSM_TRY(files[index].commit(target.size));
+      say(fmt::format("wrote {}: {}{}", target.file, target.outcome, describe_step(target, *before)));
+    }
     return true;
   }
 
@@ -72,32 +93,47 @@ class Dump {
     const auto health = survey(folder, *config, {});
     FDSM_TRY(health);
     if (health->lost.empty()) return false;
-    if (names_are_lost(*health) && options_.array)
+    for (const DumpTarget& target : targets_) {
+      if (auto salvaged = try_despite_loss(target, *health, *config); salvaged != false) return salvaged;
+    }
+    return false;
+  }
+
+  void say(std::string_view words) const {
+    if (!options_.quiet) fmt::print(stderr, "{}\n", words);
+  }
+
+ private:
+  Result<bool> try_despite_loss(const DumpTarget& target, const Health& health, const ClusterConfig& config) {
+    if (names_are_lost(health) && target.array)
       return fail(
           "the arrays' names were lost with three keepers; --salvage without --array copies the bytes that "
           "are left");
-    if (names_are_lost(*health) && options_.restore)
+    if (names_are_lost(health) && options_.restore)
       return fail("the block cannot be restored, as the job record was lost with three keepers");
 
-    const auto array = options_.restore ? array_once_settled() : chosen_array();
+    const auto array = options_.restore ? array_once_settled(target) : chosen_array(target);
     FDSM_TRY(array);
-    const std::string header = header_of(*array);
+    const std::string header = header_of(target, *array);
     const dump::Extent extent = extent_of(*array, header);
     const auto [first, end] = *array ? (*array)->bounds() : std::pair{extent.in_block, extent.bytes};
-    const auto lost = lost_ranges(*health, *config, {first, end});
+    const auto lost = lost_ranges(health, config, {first, end});
     if (lost.empty()) return false;
+    if (targets_.size() > 1)
+      return fail(
+          fmt::format("{} went with three forgotten keepers; dump the arrays one at a time", describe(lost)));
     if (*array && (*array)->tiled()) {
       return fail(
           fmt::format("{} went with three forgotten keepers, and the array is tiled. --salvage --format raw, "
                       "without --array, copies the rest of the block",
                       describe(lost)));
     }
-    if (!options_.salvage || format_ == Format::image) {
+    if (!options_.salvage || target.format == Format::image) {
       return fail(fmt::format(
           "{} went with three forgotten keepers. --salvage, with --format raw or --array, copies the rest",
           describe(lost)));
     }
-    auto file = dump::OutputFile::create(options_.file);
+    auto file = dump::OutputFile::create(target.file);
     FDSM_TRY(file);
     if (options_.restore)
       FDSM_TRY(
@@ -107,16 +143,11 @@ class Dump {
     Progress progress{"dumping", extent.bytes, options_.quiet};
     FDSM_TRY(salvage(session_.cluster(), *file, extent, lost, std::ref(progress)));
     FDSM_TRY(file->commit(extent.in_file + extent.bytes));
-    say(fmt::format("wrote {}: {}", options_.file, progress.outcome()));
-    fmt::print(stderr, "{} has bytes of 0xff in place of {}\n", options_.file, describe(lost));
+    say(fmt::format("wrote {}: {}", target.file, progress.outcome()));
+    fmt::print(stderr, "{} has bytes of 0xff in place of {}\n", target.file, describe(lost));
     return true;
   }
 
-  void say(std::string_view words) const {
-    if (!options_.quiet) fmt::print(stderr, "{}\n", words);
-  }
-
- private:
   void spend_options() { options_.restore = options_.accept_loss = false; }
 
   /// Lifts the refusal of Rewind::attempt. The job record may be gone, so the nodes are told directly.
@@ -128,31 +159,35 @@ class Dump {
     return {};
   }
 
-  Result<std::optional<arrays::Premises>> chosen_array() const {
-    if (!options_.array) return std::nullopt;
-    return in_words(session_.directory().list()).and_then([&](const auto& all) { return chosen_among(all); });
+  Result<std::optional<arrays::Premises>> chosen_array(const DumpTarget& target) const {
+    if (!target.array) return std::nullopt;
+    return in_words(session_.directory().list()).and_then([&](const auto& all) {
+      return chosen_among(target, all);
+    });
   }
 
-  Result<std::optional<arrays::Premises>> chosen_among(const std::vector<arrays::Array>& all) const {
-    const auto array = arrays::Premises::find(options_.array.value_or(""), all);
+  static Result<std::optional<arrays::Premises>> chosen_among(const DumpTarget& target,
+                                                              const std::vector<arrays::Array>& all) {
+    const auto array = arrays::Premises::find(target.array.value_or(""), all);
     if (!array) return fail(array.error().cause + "; see `fdsm arrays`");
     return *array;
   }
 
   /// Before anything is changed. Going back from a load brings back the names as they were.
-  Result<std::optional<arrays::Premises>> array_once_settled() const {
-    if (!options_.array) return std::nullopt;
+  Result<std::optional<arrays::Premises>> array_once_settled(const DumpTarget& target) const {
+    if (!target.array) return std::nullopt;
     const auto record = session_.job();
     FDSM_TRY(record);
     const auto all = options_.restore && record->loading()
                          ? session_.lasting_names(*record, /*goes_back=*/true)
                          : in_words(session_.directory().list());
     FDSM_TRY(all);
-    return chosen_among(*all);
+    return chosen_among(target, *all);
   }
 
-  [[nodiscard]] std::string header_of(const std::optional<arrays::Premises>& array) const {
-    return array && format_ == Format::npy ? dump::npy_header(array->array()) : "";
+  [[nodiscard]] static std::string header_of(const DumpTarget& target,
+                                             const std::optional<arrays::Premises>& array) {
+    return array && target.format == Format::npy ? dump::npy_header(array->array()) : "";
   }
 
   [[nodiscard]] dump::Extent extent_of(const std::optional<arrays::Premises>& array,
@@ -186,8 +221,8 @@ class Dump {
   }
 
   /// A process outside any job may rearrange tiles too.
-  Result<bool> same_cuts_since(const arrays::Stamp& before) const {
-    const auto array = chosen_array();
+  Result<bool> same_cuts_since(const DumpTarget& target, const arrays::Stamp& before) const {
+    const auto array = chosen_array(target);
     FDSM_TRY(array);
     if (*array ? !(*array)->tiled() : options_.as_is) return true;
     return in_words(arrays::Stamp::read(session_.cluster())).map([&](const arrays::Stamp& now) {
@@ -195,38 +230,44 @@ class Dump {
     });
   }
 
-  [[nodiscard]] std::string describe_step(const job::JobRecord& record) const {
+  [[nodiscard]] std::string describe_step(const DumpTarget& target, const job::JobRecord& record) const {
     if (step_) return record.has_checkpoint ? fmt::format(", the checkpoint at step {}", *step_) : "";
-    if (format_ != Format::image) return "";
+    if (target.format != Format::image) return "";
     return fmt::format(
         ". The block has been written since its checkpoint at step {}, so the image has no step, and `fdsm "
         "load` will need --step",
         record.step);
   }
 
-  /// Empty if a program has written meanwhile.
-  Result<std::optional<std::uint64_t>> write_one_moment(const dump::OutputFile& file,
-                                                        const job::JobRecord& record) {
-    const auto array = chosen_array();
-    FDSM_TRY(array);
-    std::vector<dump::Extent> places{extent_of(*array, "")};
-    for (const arrays::Array& part : *array ? (*array)->tile_room() : std::vector<arrays::Array>{})
-      places.push_back({.in_block = part.offset, .bytes = part.bytes});
-    auto before = dump::digest_of_versions(session_.cluster(), places);
-    if (!before || !*before) return before;
-    const auto size = write(file, {}, record);
-    FDSM_TRY(size);
+  /// False if a program has written meanwhile.
+  Result<bool> write_one_moment(std::span<const dump::OutputFile> files, const job::JobRecord& record) {
+    std::vector<dump::Extent> places;
+    for (const DumpTarget& target : targets_) {
+      const auto array = chosen_array(target);
+      FDSM_TRY(array);
+      places.push_back(extent_of(*array, ""));
+      for (const arrays::Array& part : *array ? (*array)->tile_room() : std::vector<arrays::Array>{})
+        places.push_back({.in_block = part.offset, .bytes = part.bytes});
+    }
+    const auto before = dump::digest_of_versions(session_.cluster(), places);
+    FDSM_TRY(before);
+    if (!*before) return false;
+    FDSM_TRY(write_all(files, {}, record));
     const auto after = dump::digest_of_versions(session_.cluster(), places);
     FDSM_TRY(after);
-    return *after == *before ? *size : std::nullopt;
+    return *after == *before;
   }
 
-  /// Returns the file's size.
-  Result<std::optional<std::uint64_t>> write(const dump::OutputFile& file, Pin pin,
-                                             const job::JobRecord& record) {
-    const auto array = chosen_array();
+  Result<> write_all(std::span<const dump::OutputFile> files, Pin pin, const job::JobRecord& record) {
+    for (std::size_t index = 0; index < files.size(); ++index)
+      FDSM_TRY(write(targets_[index], files[index], pin, record));
+    return {};
+  }
+
+  Result<> write(DumpTarget& target, const dump::OutputFile& file, Pin pin, const job::JobRecord& record) {
+    const auto array = chosen_array(target);
     FDSM_TRY(array);
-    const std::string header = header_of(*array);
+    const std::string header = header_of(target, *array);
     FDSM_TRY(file.write(0, std::as_bytes(std::span{header})));
     const dump::Extent extent = extent_of(*array, header);
     Progress progress{"dumping", extent.bytes, options_.quiet};
@@ -238,8 +279,9 @@ class Dump {
               })
             : dump::copy_out(cluster, file, extent, std::ref(progress));
     FDSM_TRY(summary);
-    outcome_ = progress.outcome();
-    if (format_ != Format::image) return extent.in_file + extent.bytes;
+    target.outcome = progress.outcome();
+    target.size = extent.in_file + extent.bytes;
+    if (target.format != Format::image) return {};
 
     // After the reading, so that it sees any write that the reading saw.
     if (pin.checkpoint == 0) {
@@ -252,25 +294,50 @@ class Dump {
     const auto all = in_words(session_.directory().list());
     FDSM_TRY(all);
     const auto trailer = dump::image_trailer({extent.bytes, step_, summary->checksum, *all});
-    FDSM_TRY(file.write(extent.bytes, trailer));
-    return extent.bytes + trailer.size();
+    target.size = extent.bytes + trailer.size();
+    return file.write(extent.bytes, trailer);
   }
 
   DataOptions options_;
   job::JobRecord first_;
-  Format format_;
+  std::vector<DumpTarget> targets_;
   const DataSession& session_;
-  std::string outcome_;
   std::optional<std::uint64_t> step_;
 };
 
-Result<int> run_dump(DataOptions options) {
+struct DumpOptions {
+  DataOptions data;
+  std::vector<std::string> arrays;
+  std::vector<std::string> more_files;
+};
+
+Result<std::vector<DumpTarget>> targets_of(const DumpOptions& options) {
+  const std::size_t count = 1 + options.more_files.size();
+  if (std::max<std::size_t>(options.arrays.size(), 1) != count)
+    return fail("give one FILE for each --array, as in --array ice ice.npy --array salt salt.npy");
+  const auto words = own_arguments();
+  FDSM_TRY(words);
+  std::vector<DumpTarget> targets;
+  for (std::size_t index = 0; index < count; ++index) {
+    DataOptions one{.file = index == 0 ? options.data.file : options.more_files[index - 1],
+                    .chosen_format = options.data.chosen_format};
+    if (!options.arrays.empty()) one.array = options.arrays[index];
+    // The parser takes "[a]" for a list.
+    if (std::ranges::count(*words, one.file) == 0) return fail("put ./ before a FILE that is in brackets");
+    if (std::ranges::any_of(targets, [&](const DumpTarget& other) { return other.file == one.file; }))
+      return fail(one.file + " is given twice");
+    const auto format = one.format(/*name_must_fit=*/true);
+    FDSM_TRY(format);
+    targets.push_back({one.file, one.array, *format});
+  }
+  return targets;
+}
+
+Result<int> run_dump(DataOptions options, std::vector<DumpTarget> targets) {
   options.as_is = options.as_is || (options.salvage && !options.restore);
-  const auto format = options.format(/*name_must_fit=*/true);
-  FDSM_TRY(format);
   const auto session = DataSession::open(options);
   FDSM_TRY(session);
-  Dump dump{options, *format, *session};
+  Dump dump{options, std::move(targets), *session};
   const auto salvaged = dump.try_despite_loss();
   FDSM_TRY(salvaged);
   if (*salvaged) return 0;
@@ -290,18 +357,28 @@ Result<int> run_dump(DataOptions options) {
 }  // namespace
 
 void add_dump(CLI::App& app) {
-  auto options = std::make_shared<DataOptions>();
-  CLI::App& command = *app.add_subcommand("dump", "Copy the block, or one array, to a file");
-  options->add_to(command, "The file to write. It is replaced only once the dump is whole");
+  auto options = std::make_shared<DumpOptions>();
+  CLI::App& command = *app.add_subcommand("dump", "Copy the block, or some of its arrays, to files");
+  options->data.add_to(command, "The file to write. It is replaced only once the dump is whole");
+  command.add_option("MORE", options->more_files, "The files of further arrays, in their order");
+  command
+      .add_option("--array", options->arrays,
+                  "An array, instead of the whole block. Repeat it for several of one step")
+      ->allow_extra_args(false)
+      ->check(not_empty)
+      ->type_name("NAME");
   command.add_flag(
-      "--salvage", options->salvage,
+      "--salvage", options->data.salvage,
       "Put bytes of 0xff in place of ranges that are lost for good. Without --restore, as --as-is");
   command.footer(
       "A running job goes on, and the dump is exactly its last checkpoint. Otherwise it is one moment of the "
       "block.\n"
       "  fdsm dump --dir cluster block.fdsm\n"
-      "  fdsm dump --dir cluster --array ice ice.npy");
-  on_run(command, [options] { return run_dump(*options); });
+      "  fdsm dump --dir cluster --array ice ice.npy --array salt salt.npy");
+  on_run(command, [options] {
+    return targets_of(*options).and_then(
+        [&](std::vector<DumpTarget> targets) { return run_dump(options->data, std::move(targets)); });
+  });
 }
 
 }  // namespace fdsm::cli

@@ -284,6 +284,9 @@ void add_load(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("load", "Fill the block, or one array, from a file, and take a checkpoint");
   options->add_to(command, "The file to read");
+  command.add_option("--array", options->array, "One array, instead of the whole block")
+      ->check(not_empty)
+      ->type_name("NAME");
   command
       .add_option("--step", options->step,
                   "The checkpoint's step. By default an image's own, or the last checkpoint's if nothing was "
