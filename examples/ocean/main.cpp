@@ -34,7 +34,8 @@ void run_shared(const Options& options, Layout layout, Sync sync) {
 
 void print_size(const Options& options, Layout layout, int ranks) {
   const Grid grid(options.shape, read_relief(options.data));
-  fmt::print("{}\n", BlockLayout(Plan(grid, options.fields, ranks, layout)).size_option());
+  fmt::print("{}\n",
+             BlockLayout(Plan(grid, options.fields, ranks, layout)).size_option(!options.log.empty()));
 }
 
 }  // namespace

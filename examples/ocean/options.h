@@ -24,6 +24,7 @@ struct Options {
   bool overlap = false;
   std::string data = "/usr/share/ferret-vis/data";
   std::string map;
+  std::string log;
   bool verbose = false;
 };
 

@@ -14,7 +14,7 @@ namespace ocean {
 struct BlockLayout {
   explicit BlockLayout(const Plan& plan);
   // As `fdsm run --size` takes it.
-  std::string size_option() const;
+  std::string size_option(bool with_log = false) const;
 
   struct Rank {
     std::size_t state, ocean_strip;
@@ -38,6 +38,7 @@ class SharedTeam final : public Team {
   void checkpoint(std::uint64_t step, std::span<const int> changed) override;
   void start_checkpoint(std::uint64_t step, std::span<const int> changed) override;
   void await_checkpoint() override;
+  void keep_file(const std::string& path) override;
   void offer_checkpoint(std::uint64_t step) override;
   Forcing& forcing() override { return at<Forcing>(layout_.forcing); }
   std::byte* ocean_strip() override { return block_ + mine_.ocean_strip; }

@@ -27,6 +27,7 @@ class SoloTeam : public Team {
   std::byte* restore() override { return state_.data(); }
   void checkpoint(std::uint64_t, std::span<const int>) override {}
   void offer_checkpoint(std::uint64_t) override {}
+  void keep_file(const std::string& /*path*/) override {}
   Forcing& forcing() override { return *forcing_; }
   std::byte* ocean_strip() override { return strip_.data(); }
   Inbox exchange_ocean() override { return {}; }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 #include <stdexcept>
+#include <string>
 #include <vector>
 
 #include "model/atmosphere.h"
@@ -36,6 +37,9 @@ class Team {
   virtual void offer_checkpoint(std::uint64_t /*step*/) {
     throw std::runtime_error("--checkpoint-every auto needs fdsm");
   }
+
+  // After restore. Cuts an appended file back to the checkpoint, and makes it a part of later ones.
+  virtual void keep_file(const std::string& /*path*/) { throw std::runtime_error("--log needs fdsm"); }
 
   // Ranks write their strips, and rank 0 the forcing. The exchange makes them readable.
   virtual Forcing& forcing() = 0;

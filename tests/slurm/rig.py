@@ -158,6 +158,11 @@ class Rig:
         self.ip("head", f"link del {host}")
         self.halt(host)
 
+    def set_down_after(self, seconds):
+        file = self.folder / "etc/slurm.conf"
+        file.write_text(re.sub(r"SlurmdTimeout=\d+", f"SlurmdTimeout={seconds}", file.read_text()))
+        self.root("scontrol", "reconfigure")
+
     def wipe(self, host):
         for entry in (self.folder / host / "disk").iterdir():
             shutil.rmtree(entry)
