@@ -89,7 +89,9 @@ Result<MpiPlace> place_as_launched() {
     return *task;
   }
   if (pmi) return MpiPlace{pmi->rank, pmi->ranks, pmi->local_rank, true, name_of_pmi_launch()};
-  return fail("this process has no rank; start it with mpirun, mpiexec or srun, or use `fdsm run`");
+  return fail(
+      "this process has no rank; start it with mpirun, mpiexec or srun, or give --launcher, or use `fdsm "
+      "run`");
 }
 
 }  // namespace
