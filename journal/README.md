@@ -20,6 +20,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [In doubt, a lock reports a death](locks-in-doubt.md) | current |
 | [A host whose clock stood still finds out from the first batch](stopped-clock.md) | current |
 | [Overload costs time, and not the job](overload.md) | current |
+| [A slow spare](slow-spares.md) | current |
 
 ## Lending and the exchange
 
@@ -65,6 +66,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [The cost of a moved page and of a saved page](bulk-path.md) | current |
 | [The ocean on one disk](one-disk.md) | current |
 | [A copy on the writer's machine](seating.md) | current |
+| [Fixed groups of keepers](keeper-groups.md) | current |
 | [A process gets no lock while its checkpoint is under way](lock-waits-for-own-checkpoint.md) | current |
 | [A checkpoint first flushes the process's output](flushing.md) | current |
 

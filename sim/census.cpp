@@ -44,7 +44,7 @@ class Census {
  public:
   Census(std::size_t hosts, const Plan& plan)
       : plan_(plan),
-        cluster_(world_, {.block_pages = hosts * tile_pages, .founders = hosts},
+        cluster_(world_, {.block_pages = hosts * tile_pages, .founders = hosts, .grouped = true},
                  std::max<std::size_t>(plan.hosts_a_machine, 1)),
         senders_(hosts) {
     cluster_.fabric().conditions.latency = 1ms;

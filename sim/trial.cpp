@@ -18,6 +18,7 @@ Settings choose_settings(Random& random, std::size_t hosts) {
   Settings settings;
   settings.block_pages = hosts > 16 ? 16 * random.between(2, 5) : random.one_of({16, 16, 32, 48});
   settings.founders = hosts;
+  settings.grouped = true;
   const bool seat_writers = random.percent(50);
   settings.least_seated_shard = 0;
   if (random.percent(15)) settings.lease = 400ms;
@@ -291,7 +292,8 @@ class Trial {
                      machine.undeserved_fence.value_or(""));
       if (weather_ != Weather::calm) continue;
       const Counters& counters = machine.engine().counters();
-      const std::uint64_t replacements = counters.replacements - counters.writers_seated;
+      const std::uint64_t replacements =
+          counters.replacements - counters.writers_seated - counters.keepers_homed;
       world_.require(counters.lapses + counters.evictions + replacements == 0,
                      "calm: node {} saw {} lapses, {} evictions and {} replacements", raw(machine.id()),
                      counters.lapses, counters.evictions, replacements);

@@ -166,7 +166,8 @@ Health Inquiries::health(const Inquiry& inquiry) const {
   for (const ShardId shard : inquiry.surveyed) {
     const auto standing = inquiry.standings.find(shard);
     const bool answered = standing != inquiry.standings.end();
-    const Seats& seats = directory_.view(shard).seats;
+    // A seat may have moved since the answer.
+    const Seats& seats = answered ? standing->second.view.seats : directory_.view(shard).seats;
     std::size_t present = 0;
     bool settled = answered && standing->second.mended;
     for (const Seat& seat : seats) {

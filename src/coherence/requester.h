@@ -43,6 +43,8 @@ class Requester {
  private:
   [[nodiscard]] Gate gate_for(Page& page) const;
   [[nodiscard]] bool passes_by() const;
+  /// It is a control page, and this node a spare. Were it here, a slow link would hold up every checkpoint.
+  [[nodiscard]] bool only_looks_at(const Page& page) const;
   /// Whether its next read of the page may be answered with unsaved bytes.
   [[nodiscard]] bool borrows(Page& page) const;
   void ship_bundle(Page& page, const Tenancy& tenancy);
@@ -63,6 +65,7 @@ class Requester {
   const Saver& saver_;
   PageWatcher* watcher_ = nullptr;
   std::deque<std::pair<Time, PageId>> reads_;
+  std::map<PageId, Time> looked_at_;  ///< Such pages, and when each was last asked for.
   Time crawling_until_{};  ///< Copies are coming, but late, so a late read is likely to be in a queue.
 };
 

@@ -98,6 +98,11 @@ std::string with_addresses(std::string_view text, const ClusterConfig& config) {
   return result += text;
 }
 
+void ClusterConfig::found() {
+  founders = hosts.size();
+  grouped = founders >= 2 * keeper_count;
+}
+
 std::uint32_t ClusterConfig::edition() const { return edition_of(core_hosts()); }
 
 std::vector<Host> ClusterConfig::core_hosts() const {
@@ -124,7 +129,8 @@ std::uint32_t ClusterConfig::founders_grouping() const {
 }
 
 Settings ClusterConfig::core_settings(NodeId self) const {
-  Settings settings{.block_pages = size / page_size, .founders = founders, .lease = lease};
+  Settings settings{
+      .block_pages = size / page_size, .founders = founders, .grouped = grouped, .lease = lease};
   settings.replace_after = replace_after;
   settings.tuning = tuning;
   settings.resident_limit =

@@ -57,9 +57,12 @@ struct ClusterConfig {
   /// For the pages that one node holds. Zero: half of the machine's memory, shared among its nodes.
   std::uint64_t memory_limit = 0;
   std::size_t founders = 0;  ///< How many hosts there were at formatting.
+  bool grouped = false;  ///< As in Settings. Clusters of ten or more are, unless they are older than that.
   std::vector<HostConfig> hosts;
   Tuning tuning;
 
+  /// Makes all its hosts the founders of a new cluster.
+  void found();
   /// "node 3 (n017:7400)", for messages.
   [[nodiscard]] std::string name(NodeId id) const;
   /// See edition_of().

@@ -72,10 +72,11 @@ Result<> set_cluster(ClusterConfig& config, std::string_view name, std::string_v
   if (name == "lease") return assign(config.lease, parse_duration(value));
   if (name == "replace_after") return assign(config.replace_after, parse_duration(value));
   if (name == "memory_limit") return assign(config.memory_limit, parse_size(value));
+  if (name == "grouped") return assign(config.grouped, parse_bool(value));
   if (name == "founders") return assign(config.founders, parse_number(value, most_hosts));
   return fail(
       "no such setting; there are id, size, durability, lease, replace_after, memory_limit, founders, "
-      "move, [[host]] and [tuning]");
+      "grouped, move, [[host]] and [tuning]");
 }
 
 // Clusters of 0.1.0 may name two switches that are gone.
@@ -230,11 +231,12 @@ Result<ClusterConfig> parse_cluster(std::string_view text, const std::string& or
 std::string to_toml(const ClusterConfig& config) {
   std::string text = fmt::format(
       "# An fdsm cluster. Every host needs the same text. These never change:\n"
-      "id = \"{:016x}\"\nsize = \"{}\"\ndurability = \"{}\"\nfounders = {}\n\n"
+      "id = \"{:016x}\"\nsize = \"{}\"\ndurability = \"{}\"\nfounders = {}\n{}\n"
       "# Change these only while the whole cluster is down. A memory limit of 0 is automatic.\n"
       "lease = \"{}\"\nreplace_after = \"{}\"\nmemory_limit = \"{}\"\n",
       config.id, format_size(config.size), name_of(config.durability), config.founders,
-      format_duration(config.lease), format_duration(config.replace_after), format_size(config.memory_limit));
+      config.grouped ? "grouped = true\n" : "", format_duration(config.lease),
+      format_duration(config.replace_after), format_size(config.memory_limit));
   if (config.move != 0)
     text += fmt::format("\n# Drawn at the last move to other hosts.\nmove = {}\n", config.move);
   if (const auto tuning = changed_tuning(config.tuning); !tuning.empty()) text += "\n[tuning]\n" + tuning;

@@ -136,7 +136,7 @@ Result<ClusterConfig> create_cluster(const ClusterFolder& folder, ClusterConfig 
   if (folder.holds_cluster()) return fail(folder.root.string() + " already holds a cluster");
   std::random_device random;
   if (config.id == 0) config.id = std::uniform_int_distribution<std::uint64_t>{1}(random);
-  if (config.founders == 0) config.founders = config.hosts.size();
+  if (config.founders == 0) config.found();
   config.size = (config.size + page_size - 1) / page_size * page_size;
   FDSM_TRY(validate(config));
   FDSM_TRY(check_some_node_durable(folder, config));
@@ -150,8 +150,9 @@ Result<ClusterConfig> create_cluster(const ClusterFolder& folder, ClusterConfig 
 }
 
 storage::Identity store_identity(const ClusterConfig& config, NodeId id) {
-  return {fmt::format("{:016x},size={},founders={},domains={:08x},{}", config.id, format_size(config.size),
-                      config.founders, config.founders_grouping(), name_of(config.durability)),
+  return {fmt::format("{:016x},size={},founders={}{},domains={:08x},{}", config.id, format_size(config.size),
+                      config.founders, config.grouped ? ",grouped" : "", config.founders_grouping(),
+                      name_of(config.durability)),
           id};
 }
 

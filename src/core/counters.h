@@ -36,6 +36,8 @@ namespace fdsm {
   X(operations_repeated, "Bundles answered from a receipt after a reset")                          \
   X(versions_lent, "Page versions let out before they were saved")                                 \
   X(firm_reads, "Reads and acknowledgements answered with a saved version while ranks went on")    \
+  X(keepers_homed, "Replacements that brought a seat to the group that should have it")            \
+  X(spares_suspected, "Times that a keeper missed a host which has no rank of the running job")    \
   X(keepers_spread, "Resets begun to put a shard's keepers further apart")                         \
   X(debts_excused, "Versions that a checkpoint skipped for another node's later one")              \
   X(versions_written_off, "Dirty pages and debts of an ended attempt that a restore left unsaved") \

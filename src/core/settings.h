@@ -46,6 +46,7 @@ struct Settings {
   std::uint64_t block_pages = 0;
   /// The first `founders` hosts decide where shards start out.
   std::size_t founders = 0;
+  bool grouped = false;  ///< They were dealt into groups of keepers. See keeping/groups.h.
   Duration lease = std::chrono::milliseconds{1250};
   /// How long a keeper may stay away before another host takes its seats.
   Duration replace_after = std::chrono::seconds{10};

@@ -178,6 +178,8 @@ struct Seat {
 };
 using Seats = std::array<Seat, keeper_count>;
 
+inline constexpr NodeId no_writer{0xffff};
+
 /// What one reset decided about a shard.
 struct View {
   Generation generation{};
@@ -187,6 +189,8 @@ struct View {
   bool opened = false;  ///< Three keepers are known to have accepted it. Not stored.
   /// The last reset that all five keepers sealed for, of this one and those whose records it follows from.
   Generation unanimous{};
+  /// The node that was given a seat for writing it. That one's group should keep the shard from then on.
+  NodeId writer = no_writer;
 };
 
 /// The last resets of all five that one keeper took part in, oldest first. A copy of the cluster has others.

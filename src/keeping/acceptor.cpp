@@ -31,11 +31,21 @@ void note_starts(KeptShard& kept, const msg::Seal& seal, NodeId self) {
 
 }  // namespace
 
+bool Keeper::does_without(ShardId shard, NodeId node) const {
+  const auto at_hand = [&](const Seat& seat) {
+    return links_.can_keep(seat.node) && !links_.suspect(seat.node);
+  };
+  return links_.suspect(node) && counts(shard) &&
+         std::cmp_greater_equal(std::ranges::count_if(directory_.view(shard).seats, at_hand), quorum);
+}
+
 void Keeper::on(Peer from, const msg::Recall& recall) {
   if (!keeping_) return;
   directory_.learn(recall.shard, recall.view);
   KeptShard& kept = shard(recall.shard);
   const bool repeated = recall.generation == kept.promised && from == kept.steward;
+  // The shard would stand still for as long as each phase took to cross its link.
+  if (!repeated && does_without(recall.shard, from.node)) return;
   // A steward that has missed a view could bring back keepers that were replaced.
   const bool behind = directory_.view(recall.shard).generation > recall.view.generation;
   if (!repeated && (behind || recall.generation <= kept.promised)) {
@@ -71,6 +81,8 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
                         (remind && misses_a_writer(kept));
 
   const auto too_slow = [&](NodeId node) {
+    // It has nothing to save, and the whole job would wait for as long as any of its heartbeats got through.
+    if (links_.suspect(node)) return now - kept.promised_at > context_.timing.tick + context_.grace;
     const Duration limit = lease + links_.patience(node, kept.promised_at);
     return idle > limit || now - kept.promised_at > std::max(limit, recall_cap * lease);
   };

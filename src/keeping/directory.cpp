@@ -1,52 +1,14 @@
 #include "keeping/directory.h"
 
-#include <map>
-#include <numeric>
-
 #include "core/invariant.h"
 
 namespace fdsm {
 namespace {
 
-/// The founders in an order that takes one from each domain in turn.
-std::vector<NodeId> make_ring(std::span<const Host> founders) {
-  std::map<std::uint32_t, std::size_t> seen;
-  std::vector<std::pair<std::size_t, NodeId>> order;
-  for (std::size_t index = 0; index < founders.size(); ++index) {
-    order.emplace_back(seen[founders[index].domain]++, static_cast<NodeId>(index));
-  }
-  std::ranges::sort(order);
-  std::vector<NodeId> ring;
-  ring.reserve(order.size());
-  for (const auto& entry : order) ring.push_back(entry.second);
-  return ring;
-}
-
-// Neighbours on the ring, so that a node shares shards with about eight others. Three crashes then seldom
-// meet in one shard, and keepers have few peers to watch.
-Seats seats_from(std::span<const Host> founders, const std::vector<NodeId>& ring, std::size_t start) {
-  std::vector<NodeId> chosen;
-  for (std::ptrdiff_t allowed = 1; chosen.size() < keeper_count; ++allowed) {
-    for (std::size_t step = 0; step < ring.size() && chosen.size() < keeper_count; ++step) {
-      const NodeId node = ring[(start + step) % ring.size()];
-      const auto shares = [&](NodeId other) {
-        return founders[raw(other)].domain == founders[raw(node)].domain;
-      };
-      if (std::ranges::count(chosen, node) == 0 && std::ranges::count_if(chosen, shares) < allowed) {
-        chosen.push_back(node);
-      }
-    }
-  }
-  Seats seats;
-  for (std::size_t seat = 0; seat < keeper_count; ++seat) seats[seat].node = chosen[seat];
-  return seats;
-}
-
-// Neighbouring shards are often busy together, so in a large cluster they have no keeper in common.
-std::size_t ring_step(std::size_t size) {
-  std::size_t step = size >= 4 * keeper_count ? keeper_count : 1;
-  while (std::gcd(step, size) != 1) ++step;
-  return step;
+std::span<const Host> founders_in(const Context& context) {
+  INVARIANT(context.settings.founders >= keeper_count && context.settings.founders <= context.hosts.size(),
+            "a cluster needs five founders");
+  return {context.hosts.data(), context.settings.founders};
 }
 
 struct Move {
@@ -61,23 +23,12 @@ Crowding crowding_in(std::size_t seat, const Host& host, std::span<const Host> s
 
 }  // namespace
 
-std::vector<Seats> first_seats(std::span<const Host> founders, std::size_t shards) {
-  const std::vector<NodeId> ring = make_ring(founders);
-  const std::size_t step = ring_step(ring.size());
-  std::vector<Seats> seats(shards);
-  for (std::size_t shard = 0; shard < shards; ++shard) {
-    seats[shard] =
-        shard < ring.size() ? seats_from(founders, ring, shard * step) : seats[shard % ring.size()];
-  }
-  return seats;
-}
-
-Directory::Directory(const Context& context) : context_(context), views_(context.layout.shards()) {
-  INVARIANT(context.settings.founders >= keeper_count && context.settings.founders <= context.hosts.size(),
-            "a cluster needs five founders");
-  const std::vector<Seats> seats =
-      first_seats({context.hosts.data(), context.settings.founders}, views_.size());
-  for (std::size_t shard = 0; shard < views_.size(); ++shard) views_[shard].seats = seats[shard];
+Directory::Directory(const Context& context)
+    : context_(context),
+      groups_(founders_in(context), context.settings.grouped),
+      views_(context.layout.shards()) {
+  for (std::uint32_t shard = 0; shard < views_.size(); ++shard)
+    views_[shard].seats = groups_.first_seats(ShardId{shard});
   follow_hosts();
 }
 
@@ -87,7 +38,10 @@ void Directory::learn(ShardId shard, const View& view) {
   for (const auto& follower : followers_) follower(shard);
 }
 
-void Directory::follow_hosts() { least_crowding_ = least_crowding(context_.hosts); }
+void Directory::follow_hosts() {
+  least_crowding_ = least_crowding(context_.hosts);
+  homes_.clear();
+}
 
 std::array<Host, keeper_count> Directory::keepers(ShardId shard) const {
   std::array<Host, keeper_count> hosts;
@@ -98,18 +52,24 @@ std::array<Host, keeper_count> Directory::keepers(ShardId shard) const {
 
 template <class Rank>
 std::vector<Replacement> Directory::ranked(ShardId shard, Rank rank) const {
-  std::vector<std::tuple<Crowding, std::uint64_t, NodeId, std::size_t>> order;
+  std::vector<std::tuple<Crowding, std::size_t, std::uint64_t, NodeId, std::size_t>> order;
+  const std::size_t group = groups_.group_of(shard, view(shard).writer);
+  const std::vector<NodeId>& own = home(shard, view(shard).writer);
   for (std::size_t index = 0; index < context_.hosts.size(); ++index) {
     const auto node = static_cast<NodeId>(index);
     const Host& host = context_.hosts[index];
     if (host.retired || host.lost || seat_of(view(shard).seats, node)) continue;
+    const std::size_t distance =
+        std::ranges::count(own, node) != 0
+            ? 0
+            : 1 + (groups_.group_of(node) + groups_.count() - group) % groups_.count();
     if (const std::optional<Move> move = rank(host))
-      order.emplace_back(move->change, scramble((std::uint64_t{raw(shard)} << 16) + index), node, move->seat);
+      order.emplace_back(move->change, distance, rendezvous(shard, node), node, move->seat);
   }
   std::ranges::sort(order);
   std::vector<Replacement> changes;
   changes.reserve(order.size());
-  for (const auto& [change, hash, node, seat] : order) changes.push_back({seat, node});
+  for (const auto& [change, distance, hash, node, seat] : order) changes.push_back({seat, node});
   return changes;
 }
 
@@ -140,6 +100,33 @@ std::vector<Replacement> Directory::spreadings(ShardId shard) const {
     }
     return best;
   });
+}
+
+const std::vector<NodeId>& Directory::home(ShardId shard, NodeId writer) const {
+  const auto [entry, fresh] = homes_.try_emplace(shard);
+  if (fresh || entry->second.writer != writer)
+    entry->second = {writer, groups_.home(shard, writer, context_.hosts)};
+  return entry->second.keepers;
+}
+
+std::vector<Replacement> Directory::moves_home(ShardId shard, NodeId writer) const {
+  const std::vector<NodeId>& own = home(shard, writer);
+  const Seats& seats = view(shard).seats;
+  const auto stewards = [&](std::size_t seat) { return seats[seat].node == view(shard).steward.node; };
+  std::vector<Replacement> moves;
+  for (const NodeId node : own) {
+    if (seat_of(seats, node)) continue;
+    const std::array<Host, keeper_count> seated = keepers(shard);
+    std::optional<std::size_t> best;
+    for (std::size_t seat = 0; seat < keeper_count; ++seat) {
+      if (std::ranges::count(own, seats[seat].node) != 0 || (best && stewards(seat))) continue;
+      if (crowding_in(seat, context_.host(node), seated) <= crowding_in(seat, seated[seat], seated))
+        best = seat;
+    }
+    if (best) moves.push_back({*best, node, Replacement::Reason::home});
+  }
+  std::ranges::stable_sort(moves, {}, [&](const Replacement& move) { return stewards(move.seat); });
+  return moves;
 }
 
 }  // namespace fdsm

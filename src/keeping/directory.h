@@ -2,10 +2,12 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "core/context.h"
 #include "keeping/crowding.h"
+#include "keeping/groups.h"
 
 namespace fdsm {
 
@@ -20,13 +22,15 @@ namespace fdsm {
   return std::nullopt;
 }
 
-/// Where each shard starts out. Part of the stored format, and so are the founders' domains.
-[[nodiscard]] std::vector<Seats> first_seats(std::span<const Host> founders, std::size_t shards);
-
 struct Replacement {
+  enum class Reason : std::uint8_t {
+    need,    ///< The keeper that leaves is gone, retired or too close to another.
+    writer,  ///< The one that comes is to be View::writer.
+    home,    ///< Or is one of those that should keep the shard.
+  };
   std::size_t seat = 0;
   NodeId by{};
-  bool for_writer = false;  ///< Nothing is wrong with the keeper that leaves.
+  Reason reason = Reason::need;
 };
 
 class Directory {
@@ -43,17 +47,32 @@ class Directory {
   /// The host list has changed.
   void follow_hosts();
 
-  /// Hosts that could take that seat, best first: the least crowded, then by rendezvous hash.
+  /// Hosts that could take that seat, best first: the least crowded, then those of the shard's group or the
+  /// next, then by rendezvous hash.
   [[nodiscard]] std::vector<NodeId> candidates(ShardId shard, std::size_t seat) const;
   /// Changes that would put its keepers further apart, best first. None moves the steward, which makes them.
   [[nodiscard]] std::vector<Replacement> spreadings(ShardId shard) const;
+  [[nodiscard]] bool same_group(NodeId a, NodeId b) const {
+    return groups_.group_of(a) == groups_.group_of(b);
+  }
+  /// As in Groups. Good until the next call.
+  [[nodiscard]] const std::vector<NodeId>& home(ShardId shard, NodeId writer) const;
+  /// For each of those that has no seat, one that it can take without crowding. The steward's come last.
+  [[nodiscard]] std::vector<Replacement> moves_home(ShardId shard, NodeId writer) const;
 
  private:
+  struct Home {
+    NodeId writer{};
+    std::vector<NodeId> keepers;
+  };
+
   /// The hosts that could take a seat, in the order of their `rank`, less those that have none.
   template <class Rank>
   [[nodiscard]] std::vector<Replacement> ranked(ShardId shard, Rank rank) const;
 
   const Context& context_;
+  Groups groups_;
+  mutable std::map<ShardId, Home> homes_;  ///< As last worked out.
   Crowding least_crowding_;
   std::vector<View> views_;
   std::vector<std::function<void(ShardId)>> followers_;

@@ -2,6 +2,7 @@
 #include "keeping/keeper.h"
 
 #include "core/invariant.h"
+#include "keeping/seating.h"
 
 namespace fdsm {
 
@@ -148,6 +149,12 @@ void Keeper::on(Peer from, const msg::Register& request) {
     } else {
       kept->applicants[from] = request;
     }
+    return;
+  }
+
+  if (request.writer && !request.bound && from != view.steward &&
+      holds_writers_back(context_, directory_, request.shard, shard(request.shard))) {
+    shard(request.shard).applicants[from] = request;
     return;
   }
 
@@ -330,6 +337,7 @@ void Keeper::on(Peer from, const msg::Unreachable& report) {
   };
   if (!thrives(from) || !thrives(report.tenant)) return;
   kept.reset_demanded = true;
+  for (const Peer peer : {from, report.tenant}) links_.note_missed(peer);
   // Every request starts at the steward, whichever of the two noticed.
   if (from == kept.served.steward || report.tenant == kept.served.steward) kept.steward_unreachable = true;
 }
@@ -340,13 +348,25 @@ bool Keeper::outlived_a_writer(const KeptShard& kept) const {
          });
 }
 
+bool Keeper::misses(const KeptShard& kept, Peer tenant, const Registration& registration) const {
+  return registration.writer && (registration.state == Registration::State::run_out ||
+                                 links_.session_end(tenant, registration.session) < context_.now ||
+                                 (crowded(kept) && links_.fading(tenant)));
+}
+
 bool Keeper::misses_a_writer(const KeptShard& kept) const {
-  return std::ranges::any_of(kept.tenants, [&](const auto& entry) {
-    const Registration& registration = entry.second;
-    return registration.writer && (registration.state == Registration::State::run_out ||
-                                   links_.session_end(entry.first, registration.session) < context_.now ||
-                                   (crowded(kept) && links_.fading(entry.first)));
-  });
+  return std::ranges::any_of(kept.tenants,
+                             [&](const auto& entry) { return misses(kept, entry.first, entry.second); });
+}
+
+std::vector<Peer> Keeper::missed_spares(const KeptShard& kept) const {
+  std::vector<Peer> missed;
+  for (const auto& [tenant, registration] : kept.tenants) {
+    if (registration.state != Registration::State::released && links_.spare(tenant.node) &&
+        misses(kept, tenant, registration))
+      missed.push_back(tenant);
+  }
+  return missed;
 }
 
 bool Keeper::on(Peer from, const msg::Save& save) {

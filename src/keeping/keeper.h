@@ -117,6 +117,10 @@ class Keeper {
   }
   /// Some writer's lease has run out, or in a crowded shard is about to.
   [[nodiscard]] bool misses_a_writer(const KeptShard& kept) const;
+  /// It is suspect, and three other keepers are at hand, so it should have no say in resets.
+  [[nodiscard]] bool does_without(ShardId shard, NodeId node) const;
+  /// As in msg::Complain.
+  [[nodiscard]] std::vector<Peer> missed_spares(const KeptShard& kept) const;
   /// Some writer is known to have ended.
   [[nodiscard]] bool outlived_a_writer(const KeptShard& kept) const;
   /// Earlier incarnations' leases are over.
@@ -165,6 +169,7 @@ class Keeper {
   void review_tenants();
   /// Ends a registration for good if its lease has run out.
   bool over(Peer tenant, Registration& registration);
+  [[nodiscard]] bool misses(const KeptShard& kept, Peer tenant, const Registration& registration) const;
   void take_seat(ShardId id, KeptShard& kept);
   void answer_waiting(ShardId id, KeptShard& kept);
   void drain(ShardId id, KeptShard& kept);

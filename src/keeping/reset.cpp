@@ -16,7 +16,7 @@ Reset::Reset(Context& context, Links& links, Directory& directory, Finder& finde
       finder_(finder),
       shard_(shard),
       base_(directory.view(shard)),
-      view_{generation, context.self, base_.seats},
+      view_{.generation = generation, .steward = context.self, .seats = base_.seats, .writer = base_.writer},
       replacement_(replacement),
       gathers_(gathers),
       rush_(rush),
@@ -255,6 +255,7 @@ void Reset::try_sealing() {
       outgoing_ = members_.back().peer.node;
       left_ = members_.back();
       view_.seats[replacement_->seat] = {replacement_->by, view_.generation};
+      if (replacement_->reason == Replacement::Reason::writer) view_.writer = replacement_->by;
     } else if (waited_for_stragglers()) {
       std::swap(members_[replacement_->seat], members_.back());
     } else {
@@ -329,6 +330,7 @@ bool Reset::return_to_recorded_seats() {
     if (members_[seat].peer.node != node) members_[seat] = {.peer = {node}};
   }
   view_.seats = recorded.seats;
+  view_.writer = recorded.writer;
   replacement_.reset();
   enter(Phase::recalling);
   return true;
@@ -416,6 +418,7 @@ void Reset::try_choosing() {
 // No record names the new set yet, and the seals of those that stay count for the old one too.
 void Reset::call_off_replacement() {
   view_.seats = base_.seats;
+  view_.writer = base_.writer;
   Member& back = members_[replacement_->seat] = std::exchange(left_, {});
   back.joined = back.answered();
   outgoing_.reset();
@@ -455,7 +458,11 @@ void Reset::open() {
                   raw(shard_), spent_ms_[0], spent_ms_[1], spent_ms_[2], spent_ms_[3]);
   if (outgoing_) {
     ++context_.counters.replacements;
-    if (replacement_->for_writer) ++context_.counters.writers_seated;
+    using enum Replacement::Reason;
+    if (replacement_->reason == writer) ++context_.counters.writers_seated;
+    if (replacement_->reason == home) ++context_.counters.keepers_homed;
+    // The next move may end this reset before it has told the leaver, who would start a rival.
+    if (replacement_->reason != need) links_.post(*outgoing_, msg::Opened{shard_, view_});
     what +=
         fmt::format(", with node {} as keeper in place of node {}", raw(replacement_->by), raw(*outgoing_));
   }

@@ -34,13 +34,12 @@ bool SeatSeeker::seeks(ShardId shard) {
   if (std::exchange(sought_in_, context_.attempt) != context_.attempt) sought_.clear();
   sought_.insert(shard);
   // A rank that fills the whole block for the others must not come to keep all of it.
-  std::size_t seats = 0;
+  std::size_t shards = 0;
   for (std::uint32_t index = 0; index < context_.layout.shards(); ++index) {
     const auto other = static_cast<ShardId>(index);
-    seats += sought_.contains(other) || seat_of(directory_.view(other).seats, context_.self.node) ? 1 : 0;
+    shards += sought_.contains(other) || directory_.view(other).writer == context_.self.node ? 1 : 0;
   }
-  if (seats > (keeper_count + 2) * (1 + context_.layout.shards() / context_.hosts.size()))
-    sated_in_ = context_.attempt;
+  if (shards > 2 * (1 + context_.layout.shards() / context_.hosts.size())) sated_in_ = context_.attempt;
   return sated_in_ != context_.attempt;
 }
 
@@ -48,23 +47,32 @@ std::optional<Replacement> seat_for_writer(const Context& context, const Directo
                                            const KeptShard& kept) {
   if (!context.job_lends() || !kept.shelf.empty()) return std::nullopt;
   const auto writer = only_writing_rank(context, kept);
-  if (!writer) return std::nullopt;
-  const Host host = context.host(*writer);
-  const Seats& seats = directory.view(shard).seats;
-  const auto host_of = [&](const Seat& seat) { return context.host(seat.node); };
-  if (host.retired || host.lost || has_seat_beside(context, seats, *writer)) return std::nullopt;
-
-  // The last seat of its own domain, or else of the fullest, so that no domain comes to hold more than
-  // before.
-  std::pair<std::size_t, std::size_t> best;
-  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
-    const std::uint32_t domain = host_of(seats[seat]).domain;
-    const auto together = static_cast<std::size_t>(
-        std::ranges::count(seats, domain, [&](const Seat& other) { return host_of(other).domain; }));
-    best = std::max(best, {domain == host.domain ? keeper_count + 1 : together, seat});
+  if (!writer || has_seat_beside(context, directory.view(shard).seats, *writer)) return std::nullopt;
+  for (const Replacement& move : directory.moves_home(shard, *writer)) {
+    if (move.by == *writer && directory.view(shard).seats[move.seat].node != context.self.node)
+      return Replacement{move.seat, *writer, Replacement::Reason::writer};
   }
-  if (seats[best.second].node == context.self.node) return std::nullopt;
-  return Replacement{best.second, *writer, true};
+  return std::nullopt;
+}
+
+bool follows_writer(const Context& context, const Directory& directory, ShardId shard,
+                    const KeptShard& kept) {
+  const View& view = directory.view(shard);
+  const auto seat = seat_of(view.seats, view.writer);
+  if (!seat || context.now > kept.served_since + 2 * context.timing.lease + context.grace) return false;
+  // Four moves, and as many resets again that may have come to nothing.
+  const Generation since = view.seats[*seat].since;
+  if ((raw(view.generation) >> 32) - (raw(since) >> 32) >= 2 * (keeper_count - 1)) return false;
+  return std::ranges::any_of(directory.moves_home(shard, view.writer), [&](const Replacement& move) {
+    const Seat& leaver = view.seats[move.seat];
+    return leaver.since < since && !directory.same_group(leaver.node, view.writer);
+  });
+}
+
+bool holds_writers_back(const Context& context, const Directory& directory, ShardId shard,
+                        const KeptShard& kept) {
+  return context.now < kept.served_since + context.timing.reply && kept.shelf.empty() &&
+         follows_writer(context, directory, shard, kept);
 }
 
 }  // namespace fdsm

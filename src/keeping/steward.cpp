@@ -56,7 +56,8 @@ Steward::Steward(Context& context, Links& links, Directory& directory, Finder& f
         watch->second.rival_heard_at = context_.now;
       return;
     }
-    watch->second.view_since = context_.now;
+    watch->second.view_since = watch->second.home_at = context_.now;
+    if (directory_.view(shard).writer == context_.self.node) notice(shard);
     watch->second.suspected_since = watch->second.due_since = never;
     watch->second.seconded_at = watch->second.complained_at = Time{};
   });
@@ -104,6 +105,7 @@ Steward::Need Steward::need(ShardId shard, const KeptShard& kept, const Watch& w
   // Whoever runs the reset must have found a candidate by the time that another keeper asks for it.
   const bool in_sight = replacement(shard, context_.settings.lease).has_value();
   if (!view.opened || age < context_.settings.lease) return Need::none;
+  if (keeper_.does_without(shard, view.steward.node)) return Need::suspected;
   if (in_sight && replacement(shard, Duration{})) return Need::suspected;
   // With no host to take its seat, the copies that an absent keeper has are made again on the other four.
   // Only the steward knows which keepers have copies, and one whose disk has failed does nothing about it.
@@ -138,6 +140,7 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
   if (need == Need::none && able == keeper_count && now < watch.seating_until)
     consider_seating(shard, kept, watch);
   if (need == Need::none && able == keeper_count) consider_spreading(shard, kept, watch);
+  if (need == Need::none) consider_homing(shard, kept, watch);
 
   if (need == Need::suspected && links_.silent(view.steward) && !links_.superseded(view.steward))
     kept.steward_unreachable = true;
@@ -145,12 +148,17 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
   const bool under_way =
       kept.promised > view.generation &&
       now - kept.recall_heard_at < context_.timing.takeover + links_.grace(kept.steward.node);
-  if (need != Need::none && !under_way &&
+  // A spare cannot know whether its own recall is heeded.
+  const bool unheeded = kept.steward == context_.self && context_.spare();
+  if (need != Need::none && (!under_way || unheeded) &&
       now - watch.complained_at >= repeat_after(context_.timing.reply, keeper_.shards().size())) {
     watch.complained_at = now;
+    const std::vector<Peer> missed = keeper_.missed_spares(kept);
+    for (const Peer peer : missed) links_.note_missed(peer);
     for (const Seat& seat : view.seats) {
       if (seat.node != context_.self.node)
-        links_.post(seat.node, msg::Complain{shard, view, certain, kept.wanted, kept.steward_unreachable});
+        links_.post(seat.node,
+                    msg::Complain{shard, view, certain, kept.wanted, kept.steward_unreachable, missed});
     }
   }
 
@@ -189,12 +197,32 @@ void Steward::consider_seating(ShardId shard, const KeptShard& kept, Watch& watc
   watch.seating = true;
 }
 
+bool Steward::made_whole(ShardId shard, const Watch& watch) const {
+  return watch.reset && watch.reset->generation() == directory_.view(shard).generation &&
+         watch.reset->mended() && watch.reset->caught_up().size() == keeper_count && keeper_.serving(shard);
+}
+
+void Steward::consider_homing(ShardId shard, const KeptShard& kept, Watch& watch) {
+  const View& view = directory_.view(shard);
+  if (context_.now < watch.home_at || watch.due_since != never || running_.contains(shard) ||
+      !(view.steward == context_.self ? made_whole(shard, watch) : keeper_.serving(shard))) {
+    return;
+  }
+  const auto move = homing_.next(shard, kept, running_.empty());
+  if (move && std::ranges::all_of(view.seats, [&](const Seat& seat) { return links_.can_keep(seat.node); })) {
+    start(shard, kept, watch, move);
+    watch.seating = true;
+  } else if (holds_writers_back(context_, directory_, shard, kept)) {
+    notice(shard);  // As soon as a host has answered its first call.
+  } else if (!follows_writer(context_, directory_, shard, kept)) {
+    watch.home_at = context_.now + context_.timing.heartbeat;
+  }
+}
+
 void Steward::consider_spreading(ShardId shard, const KeptShard& kept, Watch& watch) {
   const Time now = context_.now;
   const Duration lease = context_.settings.lease;
-  const View& view = directory_.view(shard);
-  const bool whole = watch.reset && watch.reset->generation() == view.generation && watch.reset->mended() &&
-                     watch.reset->caught_up().size() == keeper_count && keeper_.serving(shard);
+  const bool whole = made_whole(shard, watch);
   // The shard stands still while the leaver's pages are copied, and its tenants need time between two moves.
   const std::size_t at_once =
       kept.shelf.empty() ? concurrent_resets : 1 + pages_spread_at_once / context_.layout.shard_pages();
@@ -289,7 +317,7 @@ bool Steward::puts_off(ShardId shard, const KeptShard& kept) const {
 bool Steward::my_turn(ShardId shard, const KeptShard& kept, const Watch& watch) const {
   const View& view = directory_.view(shard);
   const auto goes_last = [&](NodeId node) {
-    return context_.host(node).retired || kept.bars.distrusted(node, context_.now) ||
+    return context_.host(node).retired || links_.suspect(node) || kept.bars.distrusted(node, context_.now) ||
            (kept.steward_unreachable && node == view.steward.node);
   };
   int ahead = 0;
@@ -339,7 +367,9 @@ void Steward::drive(ShardId shard, Watch& watch) {
   }
   if (const auto obstacle = watch.reset->obstacle()) make_known(*obstacle, watch);
   if (watch.reset->phase() == Reset::Phase::abandoned) watch.reset.reset();
-  if (!watch.reset || watch.reset->phase() == Reset::Phase::open) running_.erase(shard);
+  const bool over = !watch.reset || watch.reset->phase() == Reset::Phase::open;
+  if (over && running_.erase(shard) != 0 && watch.seating)
+    homing_.rest_after(context_.now - watch.started_at);
   if (!watch.reset || watch.reset->mended()) mending_.erase(shard);
 }
 
@@ -404,6 +434,7 @@ void Steward::on(Peer from, const msg::Complain& complaint) {
   if (kept == nullptr) return;
   if (complaint.rewind.number > kept->wanted.number) kept->wanted = complaint.rewind;
   if (behind) return;
+  for (const Peer peer : complaint.missed) links_.note_missed(peer);
   kept->steward_unreachable = kept->steward_unreachable || complaint.steward_unreachable;
   Watch& watch = watches_[complaint.shard];
   watch.seconded_at = context_.now;
@@ -434,6 +465,12 @@ void Steward::on(Peer from, const msg::Inquire& inquiry) {
       links_.post(from.node, std::move(*obstacle));
     return;
   }
+
+  // A survey would take a keeper that has yet to confirm the move for missing. It asks again.
+  if (const Watch& watch = watches_[shard]; watch.seating && view.steward == context_.self &&
+                                            context_.now < watch.view_since + context_.timing.reply &&
+                                            inquiry.spread == Time{} && !made_whole(shard, watch))
+    return;
 
   msg::Standing standing{.shard = shard, .view = view, .spread = inquiry.spread};
   const Reset* reset = reset_of(shard);
@@ -480,7 +517,8 @@ void Steward::on(Peer from, const msg::Recalled& recalled) {
   if (recalled.refused) {
     Generation& highest = watches_[recalled.shard].highest_refusal;
     highest = std::max(highest, recalled.promised);
-    if (recalled.rival_at_work) watches_[recalled.shard].rival_heard_at = context_.now;
+    if (recalled.rival_at_work && !keeper_.does_without(recalled.shard, from.node))
+      watches_[recalled.shard].rival_heard_at = context_.now;
   }
   reset->on(from, recalled);
   directory_.learn(recalled.shard, recalled.view);

@@ -1,6 +1,7 @@
 // Decides when a shard needs a reset and whether this keeper should run it.
 #pragma once
 
+#include "keeping/homing.h"
 #include "keeping/keeper.h"
 #include "keeping/reset.h"
 #include "keeping/skips.h"
@@ -42,6 +43,7 @@ class Steward {
     std::uint32_t seated_for = 0;  ///< The last attempt for which that was tried.
     bool seating = false;          ///< `reset` only moves a seat to a better place.
     Time spread_at{};              ///< When to look for such a place again.
+    Time home_at{};                ///< And for a move towards its home.
     Time started_at{};             ///< Of `reset`,
     std::size_t versions = 0;      ///< and about how many it goes through.
     Generation highest_refusal{};
@@ -55,6 +57,9 @@ class Steward {
   void consider(ShardId shard, KeptShard& kept, Watch& watch);
   void consider_seating(ShardId shard, const KeptShard& kept, Watch& watch);
   void consider_spreading(ShardId shard, const KeptShard& kept, Watch& watch);
+  void consider_homing(ShardId shard, const KeptShard& kept, Watch& watch);
+  /// This node has opened the shard, and all five keepers have caught up.
+  [[nodiscard]] bool made_whole(ShardId shard, const Watch& watch) const;
   /// The best of them whose host is known to work.
   [[nodiscard]] std::optional<Replacement> first_at_hand(std::span<const Replacement> changes);
   /// For a keeper that has lost its seat, and has not been told that it may drop its pages.
@@ -77,6 +82,7 @@ class Steward {
   Finder& finder_;
   Keeper& keeper_;
   Skips skips_;
+  Homing homing_{context_, links_, directory_};
   std::map<ShardId, Watch> watches_;
   boost::container::flat_set<ShardId> noticed_;
   ShardId last_looked_at_{};

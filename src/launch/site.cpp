@@ -279,7 +279,9 @@ std::uint64_t plan_in_any_job(const ClusterConfig& config, const ClusterKey& key
 Result<> plan_anew(Site& site, const std::vector<HostConfig>& listed, const SiteOptions& options,
                    const ClusterKey& key) {
   ClusterConfig anew = site.config;
-  if (!gives_up_block(site, options) || anew.edition() == anew.founders) return {};
+  anew.found();
+  const bool as_new = anew.edition() == site.config.founders && anew.grouped == site.config.grouped;
+  if (!gives_up_block(site, options) || as_new) return {};
   std::erase_if(anew.hosts, [&](const HostConfig& node) {
     return node.lost || (node.retired && first_missing({node}, listed));
   });
@@ -288,7 +290,7 @@ Result<> plan_anew(Site& site, const std::vector<HostConfig>& listed, const Site
   const auto seen = running_cluster(site, key);
   FDSM_TRY(seen);
   if (seen->cluster) return {};
-  anew.founders = anew.hosts.size();
+  anew.found();
   anew.id = plan_in_any_job(anew, key, options);
   site.config = std::move(anew);
   return find_own_nodes(site, options);
@@ -304,9 +306,23 @@ Result<bool> may_found(const Site& site, const SiteOptions& options, const Clust
   return running_cluster(site, key).map([](const Sighting& seen) { return !seen.cluster; });
 }
 
-/// A cluster that has had other hosts is not the one that a blank host works out from its command.
+/// What a blank host would have worked out before keepers were grouped.
+std::optional<ClusterConfig> ungrouped(const Site& site, const SiteOptions& options, const ClusterKey& key) {
+  if (!site.config.grouped || site.folder.holds_cluster()) return std::nullopt;
+  Site older = site;
+  older.config.grouped = false;
+  older.config.id = plan_in_any_job(older.config, key, options);
+  const auto running = running_cluster(older, key).value_or(Sighting{}).cluster;
+  if (!running) return std::nullopt;
+  older.config.id = *running;
+  return older.config;
+}
+
+/// A cluster that has had other hosts, or is old, is not the one that a blank host works out from its
+/// command.
 bool accept_invitation(Site& site, const SiteOptions& options, const ClusterKey& key) {
-  const auto config = Replacement{site.folder, options}.invitation();
+  auto config = Replacement{site.folder, options}.invitation();
+  if (!config) config = ungrouped(site, options, key);
   if (!config || config->id == site.config.id) return false;
   Site invited = site;
   invited.config = *config;
@@ -368,10 +384,10 @@ Result<> open_among_hosts(Site& site, const SiteOptions& options,
     FDSM_TRY(reopen(site, options));
     FDSM_TRY(plan_anew(site, *listed, options, *key));
   } else {
-    const auto config =
-        with_options({.size = options.usual_size, .founders = listed->size(), .hosts = *listed}, options);
+    const auto config = with_options({.size = options.usual_size, .hosts = *listed}, options);
     FDSM_TRY(config);
     site.config = *config;
+    site.config.found();
     site.config.id = plan_in_any_job(site.config, *key, options);
     FDSM_TRY(validate(site.config));
     FDSM_TRY(find_own_nodes(site, options));

@@ -32,6 +32,7 @@ class JobPatience {
     attempt_ = stake.attempt;
     work_began_ = now - stake.cost;
   }
+  [[nodiscard]] bool has_ranks(const Context& context) const { return attempt_ > context.era.ended; }
   /// It is dead, unless it is heard again.
   void note_refusal() { attempt_ = 0; }
   /// How much longer than its lease it is waited for. The time `since` the trouble began is no work.

@@ -42,6 +42,7 @@ bool Links::meet(Peer peer, Link& link) {
   link.patience = {};
   link.clocks = {};
   link.lease.meet(peer.incarnation);
+  link.suspect_until = {};
   return true;
 }
 

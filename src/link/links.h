@@ -102,6 +102,12 @@ class Links {
   [[nodiscard]] Duration grace(NodeId node) const;
   /// How long after its lease it keeps its pages and locks: for that reason, or because its job waits for it.
   [[nodiscard]] Duration patience(NodeId node, Time awaited_since = never) const;
+  /// As Context::spare.
+  [[nodiscard]] bool spare(NodeId node) const;
+  /// Some keeper has let its lease run out, or a tenant has found no way to it.
+  void note_missed(Peer peer);
+  /// That has lately happened to a machine of spares. The job's recalls then wait only for its lease.
+  [[nodiscard]] bool suspect(NodeId node) const;
   [[nodiscard]] Peer peer(NodeId node) const;
   [[nodiscard]] bool superseded(Peer peer) const;
   /// It has ended for certain, with all its programs.
@@ -153,6 +159,7 @@ class Links {
     bool loses_packets = false;
     std::uint32_t host_list = 0;
     Time able_at;  ///< When it was last able to keep.
+    Time suspect_until{};
     Settled settled;
 
     Lease lease;

@@ -8,6 +8,7 @@ namespace {
 
 /// By then the keepers have either reset the shard or let the receiver's lease run out.
 constexpr int stranded_leases = 8;
+constexpr int suspect_leases = 48;
 
 }  // namespace
 
@@ -95,6 +96,28 @@ Duration Links::patience(NodeId node, Time awaited_since) const {
   const Link* link = find(node);
   return std::max({grace(node), split_.patience(context_),
                    link != nullptr ? job_patience(*link, awaited_since) : Duration{}});
+}
+
+bool Links::spare(NodeId node) const {
+  if (node == context_.self.node) return context_.spare();
+  const Link* link = find(node);
+  return context_.job_runs() && (link == nullptr || !link->job_patience.has_ranks(context_));
+}
+
+void Links::note_missed(Peer peer) {
+  Link* link = links_.find(peer.node);
+  if (link == nullptr || link->incarnation != peer.incarnation || !spare(peer.node)) return;
+  if (link->suspect_until < context_.now) ++context_.counters.spares_suspected;
+  link->suspect_until = context_.now + suspect_leases * context_.timing.lease;
+}
+
+bool Links::suspect(NodeId node) const {
+  const Link* link = find(node);
+  if (link == nullptr || link->suspect_until < context_.now) return false;
+  // Any of a machine's nodes may hold the lock that shows its launcher to be there.
+  return std::ranges::all_of(links_.all(), [&](const Link& other) {
+    return context_.host(other.node).machine != context_.host(node).machine || spare(other.node);
+  });
 }
 
 std::vector<std::pair<Peer, const Message*>> Links::stranded() const {

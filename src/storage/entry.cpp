@@ -64,8 +64,8 @@ void fields(auto& archive, Is<Rewind> auto& value) {
   archive(number, checkpoint);
 }
 void fields(auto& archive, Is<View> auto& value) {
-  [[maybe_unused]] auto& [generation, steward, seats, rewind, opened_is_not_stored, unanimous_ends_a_record] =
-      value;
+  [[maybe_unused]] auto& [generation, steward, seats, rewind, opened_is_not_stored, unanimous_ends_a_record,
+                          writer_too] = value;
   archive(generation, steward, seats, rewind);
 }
 void fields(auto& archive, Is<Era> auto& value) {
@@ -97,6 +97,11 @@ void tail(auto& archive, Is<Seal> auto& seal) {
 
 /// Format 3 ends a seal before this.
 void fields(auto& archive, Is<BlockState> auto& block) { archive(block.changes, block.now); }
+
+/// Of a record that does not say. Earlier versions gave a writer the last seat.
+NodeId presumed_writer(const View& view) {
+  return view.seats.back().since != Generation{} ? view.seats.back().node : no_writer;
+}
 
 template <class Value>
 concept List = requires(Value list) { list.emplace_back(); };
@@ -184,6 +189,7 @@ void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& 
   writer(Kind::record, shard, record);
   tail(writer, record);
   writer(record.view.unanimous, record.view.rewind.changes);
+  if (record.view.writer != presumed_writer(record.view)) writer(record.view.writer);
 }
 
 void encode_aside(const Aside& aside, std::vector<std::byte>& entry) { Writer{entry}(Kind::aside, aside); }
@@ -250,6 +256,7 @@ Record decode_record(std::span<const std::byte> entry) {
   reader(shard, record);
   if (!reader.rest().empty()) tail(reader, record);
   if (!reader.rest().empty()) reader(record.view.unanimous, record.view.rewind.changes);
+  record.view.writer = reader.rest().empty() ? presumed_writer(record.view) : reader.next<NodeId>();
   return record;
 }
 

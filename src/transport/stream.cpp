@@ -56,7 +56,8 @@ StreamContext::StreamContext(Poller& poller, StreamListener& listener, TlsContex
                .move = config.move,
                .pages = static_cast<std::uint32_t>(config.size / page_size),
                .lease = config.lease,
-               .founders = static_cast<std::uint32_t>(config.founders),
+               .founders = static_cast<std::uint16_t>(config.founders),
+               .grouped = config.grouped,
                .durability = raw(config.durability)} {}
 
 Stream::Stream(StreamContext& context, Fd socket, std::optional<NodeId> dialled)

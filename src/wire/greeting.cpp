@@ -26,6 +26,7 @@ Result<> check_greeting(const Greeting& ours, const Greeting& theirs) {
   if (theirs.pages != ours.pages) return differs("size");
   if (theirs.lease != ours.lease) return differs("lease");
   if (theirs.founders != ours.founders) return differs("number of founders");
+  if (theirs.grouped != ours.grouped) return differs("value of `grouped`");
   if (theirs.durability != ours.durability) return differs("durability");
   if (theirs.to != ours.from || theirs.from != ours.to) return differs("host list");
   if (theirs.addresses != ours.addresses && theirs.addresses != 0 && ours.addresses != 0)

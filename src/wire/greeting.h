@@ -29,7 +29,8 @@ struct Greeting {
   // The promises hold only if all nodes agree on these.
   std::uint32_t pages = 0;
   Duration lease{};
-  std::uint32_t founders = 0;
+  std::uint16_t founders = 0;
+  std::uint16_t grouped = 0;
   std::uint16_t durability = 0;
   NodeId to{};
 };

@@ -22,7 +22,7 @@ class Waits(HostsTest):
         options = "--nodes", "12", "--no-node-restart", "--give-up-after", "8s"
         with Background(*self.command(1, *options), "sh", "-c", script, STEPPER, self.stop_file) as job:
             job.await_line("ready")
-            doomed = [node_pid(self.dir, node) for node in range(6, 10)]
+            doomed = [node_pid(self.dir, node) for node in range(5, 12, 2)]
             for number in signal.SIGSTOP, signal.SIGKILL:
                 for pid in doomed:
                     os.kill(pid, number)

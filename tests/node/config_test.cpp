@@ -25,6 +25,16 @@ TEST(Units, SizesAndDurationsAreReadAsPeopleWriteThem) {
   }
 }
 
+TEST_F(Config, TenFoundersAreGroupedAndTheirDataSaysSo) {
+  config.hosts = loopback_hosts(10).value();
+  config.found();
+  ClusterConfig read = parse_cluster(to_toml(config), "c.toml").value();
+  EXPECT_TRUE(read.core_settings(NodeId{0}).grouped);
+  read.grouped = false;
+  EXPECT_FALSE(parse_cluster(to_toml(read), "c.toml").value().grouped);
+  EXPECT_NE(store_identity(read, NodeId{0}).cluster, store_identity(config, NodeId{0}).cluster);
+}
+
 TEST_F(Config, ComesBackFromItsFile) {
   config.hosts[1] = {.address = "n\"1\\", .port = 7, .domain = "räck 'a'"};
   config.hosts.push_back({.address = "::1", .port = 9, .retired = true, .lost = true});

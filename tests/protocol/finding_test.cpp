@@ -127,6 +127,7 @@ TEST(Finding, AKeeperThatWasReplacedWhileAwayStoresThatAndDropsItsPages) {
   // Only the reset that replaces a keeper tells it so.
   restart(story, {first[3]});
   ASSERT_TRUE(story.becomes_whole(first[0]));
+  story.cluster().retire(first[1]);  // Or it would get its seat back.
   story.host(first[1]).start();
   story.wait(10s);
   story.host(first[1]).crash();

@@ -3,18 +3,19 @@
 #include <gtest/gtest.h>
 
 #include "core/layout.h"
-#include "keeping/directory.h"
+#include "keeping/groups.h"
 
 namespace fdsm {
 namespace {
 
 constexpr std::uint64_t tidewater_pages = std::uint64_t{1} << 24;
 
-std::vector<unsigned> keepers_of(unsigned shard, std::size_t nodes, std::size_t nodes_a_machine) {
+std::vector<unsigned> keepers_of(unsigned shard, std::size_t nodes, std::size_t nodes_a_machine,
+                                 bool grouped = false) {
   std::vector<Host> hosts(nodes);
   for (std::size_t node = 0; node < nodes; ++node) hosts[node].domain = node / nodes_a_machine;
   std::vector<unsigned> keepers;
-  const Seats seats = first_seats(hosts, shard + 1).back();
+  const Seats seats = Groups{hosts, grouped}.first_seats(ShardId{shard});
   for (const Seat& seat : seats) keepers.push_back(raw(seat.node));
   return keepers;
 }
@@ -57,6 +58,16 @@ TEST(StoredFormat, ShardsStartOnTheSameKeepers) {
   EXPECT_EQ(keepers_of(4095, 400, 8), (Keepers{125, 133, 141, 149, 157}));
   EXPECT_EQ(keepers_of(1, 12, 4), (Keepers{4, 8, 1, 5, 9}));
   EXPECT_EQ(keepers_of(0, 7, 5), (Keepers{0, 5, 1, 6, 2}));
+}
+
+TEST(StoredFormat, AndSoDoThoseOfGroupedFounders) {
+  using Keepers = std::vector<unsigned>;
+  EXPECT_EQ(keepers_of(1, 10, 1, true), (Keepers{1, 3, 5, 7, 9}));
+  EXPECT_EQ(keepers_of(4, 11, 1, true), (Keepers{4, 6, 8, 10, 0}));
+  EXPECT_EQ(keepers_of(4095, 400, 1, true), (Keepers{95, 175, 255, 335, 15}));
+  EXPECT_EQ(keepers_of(4095, 400, 8, true), (Keepers{95, 175, 255, 335, 15}));
+  // The third domain has too few for four groups.
+  EXPECT_EQ(keepers_of(0, 22, 10, true), (Keepers{0, 10, 20, 2, 12}));
 }
 
 }  // namespace

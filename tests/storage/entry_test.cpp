@@ -16,6 +16,20 @@ std::vector<std::byte> stored(std::initializer_list<std::pair<std::uint64_t, int
   return bytes;
 }
 
+TEST(StoredRecord, NamesItsWriterUnlessThatHasTakenTheLastSeat) {
+  for (const NodeId writer : {NodeId{14}, NodeId{3}, no_writer}) {
+    for (const Generation since : {Generation{}, Generation{24}}) {
+      Record record;
+      record.view.seats.back() = {NodeId{14}, since};
+      record.view.writer = writer;
+      std::vector<std::byte> entry;
+      encode_record(ShardId{4}, record, entry);
+      EXPECT_EQ(decode_record(entry).view.writer, writer);
+      EXPECT_EQ(entry.size(), writer == (since == Generation{} ? no_writer : NodeId{14}) ? 130 : 132);
+    }
+  }
+}
+
 TEST(Entries, VersionsAndSealsKeepTheirBytes) {
   std::vector<std::byte> entry;
   const Receipt receipt{

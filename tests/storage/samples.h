@@ -72,6 +72,7 @@ inline Record record_of(std::uint64_t serial, std::size_t versions) {
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     record.view.seats[seat] = {static_cast<NodeId>(seat + 10), Generation{seat + 20}};
   }
+  record.view.writer = record.view.seats.back().node;
   for (std::size_t page = 0; page < versions; ++page)
     record.versions.push_back({PageId{page}, version_of(serial + page)});
   return record;

@@ -14,6 +14,7 @@ struct Complain {
   bool certain = false;  ///< Otherwise it is one keeper's suspicion of a writer, and wants a second.
   Rewind rewind;
   bool steward_unreachable = false;  ///< For some tenant, so another keeper should take its place.
+  std::vector<Peer> missed{};        ///< Spares whose leases have run out at the sender.
 };
 
 struct Recall {

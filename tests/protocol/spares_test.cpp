@@ -1,0 +1,68 @@
+// A host that has no rank cannot hold up the job for longer than its lease, however slow its link is.
+#include "record/pages.h"
+#include "story.h"
+
+namespace fdsm::sim {
+namespace {
+
+struct SpareStory : Story {
+  SpareStory() : Story(8) { EXPECT_TRUE(all_call(ranks, restore(), 10s)); }
+
+  NodeId spare = bystanders()[0];
+  std::vector<Process*> ranks = start_job({bystanders()[1]});
+};
+
+TEST(Spares, ACheckpointDoesNotWaitForOneThatKeepsReadingTheJobRecord) {
+  SpareStory story;
+  Process& launcher = story.attach(story.spare);
+  const PageId record = story.cluster().layout().control_page(job::record_page);
+  for (int read = 0; read < 3; ++read) {
+    story.wait(1s);
+    ASSERT_EQ(story.outcome(launcher.read(record)), Outcome::ok);
+    ASSERT_TRUE(read != 0 || story.all_call(story.ranks, checkpoint(1)));
+  }
+  story.fabric().isolate({story.spare});
+  EXPECT_TRUE(story.all_call(story.ranks, checkpoint(2), 100ms));
+}
+
+TEST(Spares, ARecallWaitsOneLeaseForOneThatSomeKeepersStillHear) {
+  SpareStory story;
+  Process& launcher = story.attach(story.spare);
+  ASSERT_EQ(story.outcome(launcher.call(call::Lock{{LockSpace::control, 7}})), Outcome::ok);
+  story.wait(Story::lease);
+  const std::vector<NodeId> keepers = story.keepers();
+  const Generation before = story.view().generation;
+  Time recalled_at = never;
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    if (carries<msg::Recall>(batch)) recalled_at = std::min(recalled_at, story.now());
+    return (from == story.spare && (to == keepers[0] || to == keepers[1])) ||
+           (to == story.spare && carries<msg::Vacate>(batch));
+  });
+  ASSERT_TRUE(story.wait_until([&] { return story.view().generation != before; }, 20s));
+  EXPECT_LT(story.now() - recalled_at, Story::lease * 6 / 5);
+  story.lose_nothing();
+  EXPECT_TRUE(story.store(*story.ranks[0], 7));
+}
+
+TEST(Spares, OneThatWasMissedIsNoLongerHeededAsASteward) {
+  Story story{8};
+  const std::vector<NodeId> keepers = story.keepers();
+  const NodeId spare = story.view().steward.node;
+  const std::vector<Process*> ranks = story.start_job({story.bystanders()[0]});
+  ASSERT_TRUE(story.all_call(ranks, restore(), 10s));
+  ASSERT_EQ(story.view().steward.node, spare);
+  story.fabric().isolate({spare});
+  ASSERT_TRUE(story.wait_until([&] { return story.view().steward.node != spare; }, 3s));
+  // It has missed a record, and only it knows that a reset is due.
+  story.lose([&](NodeId from, NodeId /*to*/, const Batch& batch) {
+    return from == spare && carries<msg::Complain>(batch);
+  });
+  story.fabric().heal();
+  EXPECT_FALSE(story.wait_until([&] { return story.view().steward.node == spare; }, 5s));
+  EXPECT_TRUE(story.store(*ranks[0], 7, 100ms));
+  story.lose_nothing();
+  EXPECT_TRUE(story.cluster().becomes_whole(keepers[1], 3s));
+}
+
+}  // namespace
+}  // namespace fdsm::sim
