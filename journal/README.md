@@ -129,6 +129,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [A process releases its views before an array is cut anew](views-are-released-before-a-recut.md) | current |
 | [A dump is one moment](dump-is-one-moment.md) | current |
 | [A clean stop](clean-stop.md) | current |
+| [Stragglers, drains and a view of the job](stragglers.md) | current |
 | [An archive of checkpoints](archive.md) | current |
 
 ## Testing

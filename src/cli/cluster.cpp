@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "cli/drain.h"
 #include "cli/site_options.h"
 #include "job/record.h"
 #include "launch/bring_up.h"
@@ -20,6 +21,7 @@ struct Options {
   unsigned added = 0;
   std::vector<std::string> names;
   bool sure = false;
+  DrainRequest drain;
 };
 
 /// Those that --node names, or else all that are `eligible`.
@@ -188,6 +190,18 @@ void add_cluster(CLI::App& app) {
       ->check(not_empty)
       ->excludes(count);
   add_command.footer(every_folder);
+
+  CLI::App& drain_command =
+      verb("drain", "Move the job's ranks off hosts at a checkpoint, so that a reboot loses no step",
+           [](const Options& given) { return drain_hosts(given.site.dir, given.drain); });
+  drain_command.add_option("hosts", options->drain.names, "Host names or node numbers")
+      ->check(not_empty)
+      ->required();
+  drain_command.add_flag("--undo", options->drain.undo, "Let the job use them again");
+  drain_command.add_flag("--no-wait", options->drain.no_wait, "Return as soon as the job has heard");
+  add_duration(drain_command, "--timeout", options->drain.timeout, "The longest wait for the ranks to leave");
+  drain_command.footer(
+      "Give it once, on any of the job's hosts. A host is taken back when its launcher starts anew.");
 
   CLI::App& retire_command =
       verb("retire", "Move the pages of healthy nodes to others, so that they can be stopped", retire);

@@ -32,6 +32,7 @@ void add_stop(CLI::App& app);
 void add_stand_in(CLI::App& app);
 void add_cluster(CLI::App& app);
 void add_node(CLI::App& app);
+void add_job(CLI::App& app);
 void add_status(CLI::App& app);
 void add_where(CLI::App& app);
 void add_top(CLI::App& app);

@@ -26,4 +26,11 @@ Result<std::unique_ptr<Connection>> attach_locally(const ClusterFolder& folder, 
                           folder.root.string()));
 }
 
+Result<std::unique_ptr<Connection>> attach_for_job(const ClusterFolder& folder, const ClusterConfig& config) {
+  auto connection = attach_locally(folder, config);
+  if (connection && (*connection)->call(call::Patience{true}, std::chrono::seconds{5}).outcome != Outcome::ok)
+    return fail(last_error());
+  return connection;
+}
+
 }  // namespace fdsm::cli

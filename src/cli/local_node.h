@@ -13,6 +13,10 @@ namespace fdsm::cli {
                                                                  const ClusterConfig& config,
                                                                  std::size_t turn = 0);
 
+/// The same, but its calls wait for a silent host as the job's own do, and so never end an attempt.
+[[nodiscard]] Result<std::unique_ptr<Connection>> attach_for_job(const ClusterFolder& folder,
+                                                                 const ClusterConfig& config);
+
 [[nodiscard]] inline std::vector<unsigned> numbers_of(const std::vector<NodeId>& nodes) {
   std::vector<unsigned> numbers(nodes.size());
   std::ranges::transform(nodes, numbers.begin(), raw<NodeId>);

@@ -17,6 +17,7 @@ int main(int argc, char** argv) try {
   fdsm::cli::add_node(app);
 
   // Looking inside.
+  fdsm::cli::add_job(app);
   fdsm::cli::add_status(app);
   fdsm::cli::add_where(app);
   fdsm::cli::add_top(app);

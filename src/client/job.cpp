@@ -79,6 +79,7 @@ int checkpoint(fdsm_t* dsm, std::uint64_t step, Occasion occasion, Take take) {
   const std::string cause = prepared != FDSM_OK ? last_error() : "";
   vouching::vouch(vouching::Occasion::checkpoint);
   const int code = as_participant(dsm, [&](Attachment& self, job::Participant& participant) {
+    show_step(self, step);
     const job::Tried<> taken =
         take(participant, self.timeout(), prepared == FDSM_OK ? occasion : Occasion::step_unprepared);
     const bool timed_out = code_of(taken) == FDSM_UNKNOWN || code_of(taken) == FDSM_UNAVAILABLE;
@@ -181,6 +182,7 @@ int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
   const int code = as_participant(dsm, [&](Attachment& self, job::Participant& participant) {
     flushing::watch_runtimes();
     const auto restored = participant.restore(self.timeout());
+    if (restored) show_step(self, *restored);
     if (restored && step != nullptr) *step = *restored;
     return restored;
   });

@@ -18,6 +18,10 @@ constexpr std::uint64_t most_refusals = 10;
 
 }  // namespace
 
+void show_step(const Attachment& self, std::uint64_t step) {
+  if (self.link->usable()) self.link->channel().next_step.store(step + 1, std::memory_order_relaxed);
+}
+
 void Steps::note_refusal() {
   if (++refusals_ < most_refusals) return;
   say("this process goes on after refused steps, so it cannot be protected: ", last_error());
@@ -27,6 +31,7 @@ void Steps::note_refusal() {
 int Steps::decide(Attachment& self, std::uint64_t step, Asker asker, bool& due) {
   if (!self.link->usable()) return raw(Caller{*self.link, {}}.standing());
   const std::lock_guard lock{mutex_};
+  show_step(self, step);
   due = false;
   if (asker == Asker::step && std::exchange(told_ordinary_, {}) == step) return FDSM_OK;
   if (std::exchange(step_, step) != step || stage_ != Stage::due) {

@@ -12,6 +12,9 @@ namespace fdsm {
 
 struct Attachment;
 
+/// Leaves it where the node finds it, for `fdsm job`.
+void show_step(const Attachment& self, std::uint64_t step);
+
 class Steps {
  public:
   enum class Asker : std::uint8_t { program, step };

@@ -14,7 +14,8 @@ Tried<JobRecord> announce(Connection& connection, const JobRecord& record) {
 
 bool concerns_launchers(const JobRecord& before, const JobRecord& after) {
   return before.state != after.state || before.run != after.run || before.launchers != after.launchers ||
-         before.usable != after.usable || before.stop != after.stop;
+         before.usable != after.usable || before.stop != after.stop || before.move != after.move ||
+         before.drained != after.drained;
 }
 
 }  // namespace

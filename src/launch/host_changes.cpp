@@ -109,23 +109,29 @@ Result<Nodes> add_local_nodes(const ClusterFolder& folder, unsigned count) {
   });
 }
 
+Result<Nodes> nodes_named(const ClusterConfig& config, const std::vector<std::string>& names) {
+  Nodes named;
+  for (const std::string& name : names) {
+    const std::size_t before = named.size();
+    for (std::size_t i = 0; i < config.hosts.size(); ++i) {
+      if (name != std::to_string(i) && name != config.hosts[i].address) continue;
+      named.push_back(static_cast<NodeId>(i));
+    }
+    if (named.size() == before) {
+      return fail(fmt::format("\"{}\" is neither a host of this cluster nor a node number from 0 to {}", name,
+                              config.hosts.size() - 1));
+    }
+  }
+  return named;
+}
+
 Result<Nodes> mark_nodes(const ClusterFolder& folder, const std::vector<std::string>& names,
                          bool HostConfig::* mark) {
   return edit_description(folder, [&](ClusterConfig& config) -> Result<Nodes> {
-    Nodes marked;
-    for (const std::string& name : names) {
-      const std::size_t before = marked.size();
-      for (std::size_t i = 0; i < config.hosts.size(); ++i) {
-        if (name != std::to_string(i) && name != config.hosts[i].address) continue;
-        marked.push_back(static_cast<NodeId>(i));
-        config.hosts[i].*mark = true;
-      }
-      if (marked.size() == before) {
-        return fail(fmt::format("\"{}\" is neither a host of this cluster nor a node number from 0 to {}",
-                                name, config.hosts.size() - 1));
-      }
-    }
-    for (const NodeId node : marked) {
+    auto marked = nodes_named(config, names);
+    FDSM_TRY(marked);
+    for (const NodeId node : *marked) {
+      config.hosts[raw(node)].*mark = true;
       if (config.hosts[raw(node)].lost && running_pid(folder, node) != 0) {
         return fail(fmt::format("node {} is running, so it is not lost; retire it instead", raw(node)));
       }

@@ -15,6 +15,8 @@ namespace fdsm::launch {
 /// For a cluster on one machine.
 [[nodiscard]] Result<std::vector<NodeId>> add_local_nodes(const ClusterFolder& folder, unsigned count);
 /// `names` are node numbers, and host names that stand for all of the host's nodes.
+[[nodiscard]] Result<std::vector<NodeId>> nodes_named(const ClusterConfig& config,
+                                                      const std::vector<std::string>& names);
 [[nodiscard]] Result<std::vector<NodeId>> mark_nodes(const ClusterFolder& folder,
                                                      const std::vector<std::string>& names,
                                                      bool HostConfig::* mark);

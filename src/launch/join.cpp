@@ -7,6 +7,7 @@
 #include "launch/address_space.h"
 #include "launch/departure.h"
 #include "launch/enlistment.h"
+#include "launch/job_watch.h"
 #include "launch/lookout.h"
 #include "launch/mpi_place.h"
 #include "launch/narrator.h"
@@ -23,6 +24,9 @@ namespace {
 using namespace std::chrono_literals;
 using job::State;
 using job::Tried;
+
+/// No bell tells of a checkpoint.
+constexpr unsigned looks_a_note = 10;
 
 /// The host's ranks take its running nodes in turn.
 Result<NodeId> choose_node(const Site& site, std::uint32_t local_rank) {
@@ -49,6 +53,7 @@ class Member {
   Result<int> run(const std::string& path, const Whereabouts& whereabouts) {
     Result<int> status = take_part(path, whereabouts);
     const job::JobRecord& record = enlistment_.record();
+    if (run_ != 0 && record.run == run_) job_watch_.finish(record, rank_ == 0);
     whereabouts.forget_hosts_if_done(site_, record, run_ != 0 && record.run == run_ && !record.active());
     // Under MPI only the last rank to leave is sure to see the end.
     if (const std::string caveat = describe_unattached(record);
@@ -94,6 +99,7 @@ class Member {
 
   Result<Exit> attend(const std::string& path) {
     signals_ = take_signals();
+    job_watch_.follow(enlistment_.record(), rank_ == 0);
     auto spare_connection = Connection::attach(connection_.socket_path().c_str());
     if (!spare_connection) return fail(last_error());
     (void)spare_connection->call(call::Patience{true}, call_timeout_);
@@ -170,6 +176,10 @@ class Member {
   Result<> look_around(const std::string& stopped) {
     const std::optional<std::uint32_t> lost = connection_.usable() ? neighbours_->lost() : rank_;
     if (lost) return fail(fmt::format("rank {} was lost, or its node", *lost));
+    if (rank_ == 0 && ++looks_ % looks_a_note == 0) {
+      const auto latest = job::read_record(connection_, call_timeout_);
+      if (latest && latest->run == run_) job_watch_.follow(*latest, true);
+    }
     pulse_.beat(connection_, enlistment_.record(), {rank_});
     Obstacle obstacle = stopped.empty() ? cluster_.look(connection_, rank_ == 0) : Obstacle{stopped};
     if (obstacle.what.empty()) {
@@ -243,6 +253,8 @@ class Member {
   int stop_signal_ = 0;
   bool stop_on_came_ = false;
   StopWatch stop_watch_{order_.stop, site_.folder.root};
+  JobWatch job_watch_{site_, job::NodeSet{}.set(raw(connection_.node())), false};
+  unsigned looks_ = 0;
   std::optional<int> status_;  ///< Of a rank that has not ended well.
   std::optional<Departure> departure_;
 };

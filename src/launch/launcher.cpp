@@ -53,6 +53,7 @@ Launcher::Launcher(Supervisor& supervisor, Order order, const Whereabouts& where
       narrator_(site_.config, quiet && order_.resume),
       archiving_(supervisor, order_, limits.give_up_on_ranks ? limits.give_up_after : time_for_hung_archive,
                  quiet),
+      job_watch_(site_, own_nodes_, quiet),
       link_(supervisor),
       bell_(supervisor,
             [this](Connection& connection) { return listen_for_bell(connection, supervisor_.wakeup()); }) {
@@ -94,6 +95,7 @@ Result<Ending> Launcher::run() {
     if (!result_) rest(seen);
   }
   supervisor_.kill_ranks();
+  if (run_ != 0 && record_.run == run_) job_watch_.finish(record_, leads());
   if (*result_) archiving_.finish(record_.run == run_ ? record_ : JobRecord{});
   if (*result_) (*result_)->restarts = record_.run == run_ ? std::max(record_.attempts, 1U) - 1 : 0;
   if (*result_ && record_.run == run_) (*result_)->caveat = describe_unattached(record_);
@@ -107,7 +109,7 @@ void Launcher::rest(std::uint64_t seen) {
     wakeup.await(seen, std::min(left, Lookout::interval));
     if (connection_ != nullptr && !lookout_.obstacle(leads()).what.empty()) return;
     if (wakeup.count() == seen && nodes_have_ended_attempt()) return;
-    if (!stop_to_ask_for().empty()) return;
+    if (!stop_to_ask_for().empty() || job_watch_.wants_move()) return;
   }
 }
 
@@ -262,6 +264,12 @@ Tried<> Launcher::advance() {
     result_ = Ending{record_.status, record_.reason.get()};
     return {};
   }
+  JOB_TRY(replace_straggler());
+  if (record_.move == job::Stop::saved) {
+    supervisor_.kill_ranks();
+    JOB_TRY(lose_attempt(1, ""));
+    attempt_.reset();
+  }
   if (!own_ending_ && nodes_have_ended_attempt()) {
     attempt_->stop_ranks();
     note_casualty();
@@ -280,6 +288,7 @@ Tried<> Launcher::advance() {
   }
   narrator_.follow(record_, leads(), attempt_.has_value());
   lookout_.follow(record_);
+  job_watch_.follow(record_, leads());
   archiving_.follow(record_, leads());
   ring_->follow(record_, situation_);
   switch (record_.state) {
@@ -360,7 +369,17 @@ Tried<> Launcher::offer_own_nodes() {
   job::NodeSet usable = situation_.up | situation_.starting;
   for (const NodeId node : site_.nodes)
     usable[raw(node)] = usable[raw(node)] && takes_ranks(site_.config.hosts[raw(node)]);
-  return submit(job::OfferNodes{run_, self_, own_nodes_, usable, ring_->holds_own_lock()});
+  JOB_TRY(submit(job::OfferNodes{run_, self_, own_nodes_, usable, ring_->holds_own_lock(), !has_offered_}));
+  has_offered_ = has_offered_ || record_.launchers[raw(self_)];
+  return {};
+}
+
+Tried<> Launcher::replace_straggler() {
+  const std::optional<job::ReplaceStraggler> move = job_watch_.take_move();
+  if (!move) return {};
+  JOB_TRY(submit(*move));
+  if ((record_.slow & move->nodes).any()) job_watch_.note_move();
+  return {};
 }
 
 Tried<> Launcher::start_attempt() {

@@ -5,6 +5,7 @@
 #include "launch/admission.h"
 #include "launch/archiving.h"
 #include "launch/attempt.h"
+#include "launch/job_watch.h"
 #include "launch/lookout.h"
 #include "launch/lost_cluster.h"
 #include "launch/narrator.h"
@@ -70,6 +71,7 @@ class Launcher {
   job::Tried<> forget_earlier_end();
   job::Tried<> follow_newer_run();
   job::Tried<> offer_own_nodes();
+  job::Tried<> replace_straggler();
   job::Tried<> start_attempt();
   job::Tried<> take_up_attempt();
   job::Tried<> attend_attempt();
@@ -96,6 +98,7 @@ class Launcher {
   Lookout lookout_{supervisor_, call_timeout_};
   LossWatch loss_watch_{site_, order_};
   Archiving archiving_;
+  JobWatch job_watch_;
   StopWatch stop_watch_{order_.stop, site_.folder.root};
   Link link_;
   Errand bell_;
@@ -122,6 +125,7 @@ class Launcher {
   std::optional<bool> all_departed_;  ///< Set once this host has departed.
   bool told_of_finish_ = false;
   bool hosts_noted_ = false;
+  bool has_offered_ = false;
   Time served_at_ = boot_time();  ///< When the cluster last did, or we last asked why not.
 };
 

@@ -42,7 +42,8 @@ void Narrator::follow(const job::JobRecord& record, bool speaks, bool started) {
     note_outage();
     const std::string from =
         record.has_checkpoint ? fmt::format("the checkpoint of step {}", record.step) : "the beginning";
-    if (speaks) say("{}; the job goes back to {}", record.reason.get(), from);
+    const bool planned = !record.restarts.empty() && record.restarts.back().planned;
+    if (speaks) say("{}; the job goes {} {}", record.reason.get(), planned ? "on from" : "back to", from);
   }
   if (record.stop == job::Stop::asked && !std::exchange(stop_told_, true) && speaks)
     say("{}; the job will stop at its next fdsm_step or checkpoint", record.reason.get());

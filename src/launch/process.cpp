@@ -16,6 +16,7 @@
 #include "launch/guardian.h"
 #include "system/clock.h"
 #include "system/files.h"
+#include "system/process_state.h"
 
 namespace fdsm::launch {
 namespace {
@@ -132,11 +133,7 @@ void Process::signal_group(int number) const {
   if (::kill(-pid_, number) != 0 || number == SIGKILL) signal(number);  // It may have left its group.
 }
 
-bool Process::stopped() const {
-  const std::string status = read_file(fmt::format("/proc/{}/stat", pid_)).value_or("");
-  const std::size_t name_end = status.rfind(") ");
-  return name_end != std::string::npos && std::tolower(status[name_end + 2]) == 't';
-}
+bool Process::stopped() const { return is_stopped(pid_); }
 
 bool Process::ends_within(Duration patience) const {
   pollfd end{.fd = fd(), .events = POLLIN};

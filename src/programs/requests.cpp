@@ -65,7 +65,7 @@ void Requests::charge_board(Program& program) {
   if (total <= program.charged_on_board || !program.timed) return;
   const Time now = boot_time();
   const Duration more = total - std::exchange(program.charged_on_board, total);
-  timesheet_.charge(*program.rank, {Stall::other_ranks, true, now - more}, now);
+  timesheet_.charge_unseen(*program.rank, more, now);
 }
 
 void Requests::look_at(Program& program, std::size_t index) {
@@ -263,6 +263,7 @@ Result<Reply> Requests::join(Program& program, Result<Membership> membership) {
   program.attempt = membership->attempt;
   program.timed = true;
   timesheet_.join(*program.rank, program.process.pid(), boot_time());
+  hooks_.timed(program);
   // The reply may go at once. The rank has yet to map, and faults are read only after the engine's next turn.
   engine_->join(program.id, std::move(*membership));
   return Reply{};
@@ -337,15 +338,23 @@ void Requests::wake_callers() {
   to_wake_.clear();
 }
 
-void Requests::forget(Program& program) {
-  note_confirmed(program);
+void Requests::charge_waits(Program& program) {
   charge_board(program);
   const Time now = boot_time();
   for (const auto& [slot, call] : program.calls) {
-    const Delay delay = calls_.extract(call).mapped().delay;
-    if (program.timed && delay.since != Time{}) timesheet_.charge(*program.rank, delay, now);
+    Delay& delay = calls_.at(call).delay;
+    if (!program.timed || delay.since == Time{}) continue;
+    timesheet_.charge(*program.rank, delay, now);
+    delay.since = now;
   }
-  if (program.timed) timesheet_.leave(*program.rank, program.process.pid(), now);
+}
+
+void Requests::forget(Program& program) {
+  note_confirmed(program);
+  charge_waits(program);
+  for (const auto& [slot, call] : program.calls) calls_.erase(call);
+  if (program.timed) hooks_.timed(program);
+  if (program.timed) timesheet_.leave(*program.rank, program.process.pid(), boot_time());
   std::erase_if(to_wake_, [&](const auto& entry) { return entry.first == &program; });
   std::erase_if(unwanted_locks_, [&](const auto& entry) { return entry.first == program.id; });
   std::erase_if(freeing_, [&](const auto& entry) { return entry.second == program.id; });

@@ -23,6 +23,8 @@ class Requests {
     std::function<void(const Program&)> moving;
     /// A collective call of its is about to be taken.
     std::function<void(const Program&)> gathering;
+    /// It has just come on the timesheet, or is about to leave it.
+    std::function<void(const Program&)> timed;
   };
 
   Requests(const ProgramOptions& options, const Layout& layout, Timesheet& timesheet, Endings& endings,
@@ -47,6 +49,8 @@ class Requests {
   /// At the end of a turn, for requests that were put off.
   void take_up(Program& program) const;
   [[nodiscard]] std::optional<RankWait> wait_of(const Program& program) const;
+  /// Puts its waits so far on the timesheet, with those that have not ended.
+  void charge_waits(Program& program);
   /// Call it before the program is destroyed.
   void forget(Program& program);
 

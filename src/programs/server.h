@@ -73,6 +73,7 @@ class ProgramServer : public Programs {
 
   [[nodiscard]] virtual std::vector<ProgramInfo> programs() const = 0;
   [[nodiscard]] virtual Timesheet& timesheet() = 0;
+  [[nodiscard]] virtual NodeProgress progress() = 0;
 };
 
 }  // namespace fdsm

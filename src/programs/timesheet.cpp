@@ -35,7 +35,9 @@ Duration sum_of(const std::array<Duration, stall_kinds>& times) {
 }  // namespace
 
 void Timesheet::join(std::uint32_t rank, int pid, Time now) {
-  Account& account = accounts_.try_emplace(rank, Account{.slice = {now, now, now}}).first->second;
+  if (!accounts_.contains(rank)) times_[rank] = {};
+  Account& account =
+      accounts_.try_emplace(rank, Account{.rank = rank, .slice = {now, now, now}}).first->second;
   close_slice(account, now);
   account.pids.push_back(pid);
   account.processor_time = processor_time_of(account.pids);
@@ -61,6 +63,16 @@ void Timesheet::charge(std::uint32_t rank, const Delay& delay, Time now) {
   }
   slice.last_delay_ended = now;
   if (now - slice.began >= slice_length) close_slice(account, now);
+}
+
+void Timesheet::charge_unseen(std::uint32_t rank, Duration waited, Time now) {
+  // A part may lie in slices that are closed, and was taken for computing there.
+  RankTimes& own = times_.at(rank);
+  const Duration earlier = std::max(
+      std::min(waited - (now - accounts_.at(rank).slice.began), own.total - sum_of(own.stalled)), Duration{});
+  own.stalled.at(raw(Stall::other_ranks)) += earlier;
+  profile_.stalled.at(raw(Stall::other_ranks)) += earlier;
+  charge(rank, {Stall::other_ranks, true, now - waited}, now);
 }
 
 void Timesheet::charge_fault(std::uint32_t rank, PageId page, Access access, Time since, Time now) {
@@ -92,16 +104,26 @@ void Timesheet::close_slice(Account& account, Time now) {
   };
   const double scale =
       std::min(fit(active, waited + computed), fit(active - (now - slice.last_delay_ended), waited));
+  RankTimes& own = times_.at(account.rank);
+  own.processor += std::max(account.processor_time - before, Duration{});
+  own.total += now - slice.began;
   profile_.total += now - slice.began;
   for (std::size_t kind = 0; kind < stall_kinds; ++kind) {
-    profile_.stalled.at(kind) +=
+    const Duration stalled =
         slice.whole.at(kind) + std::chrono::duration_cast<Duration>(slice.threads.at(kind) * scale);
+    own.stalled.at(kind) += stalled;
+    profile_.stalled.at(kind) += stalled;
   }
 }
 
 Profile Timesheet::read(Time now) {
   for (auto& [rank, account] : accounts_) close_slice(account, now);
   return profile_;
+}
+
+RankTimes Timesheet::times_of(std::uint32_t rank, Time now) {
+  if (const auto open = accounts_.find(rank); open != accounts_.end()) close_slice(open->second, now);
+  return times_.at(rank);
 }
 
 void Timesheet::clear(Time now) {

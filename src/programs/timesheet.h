@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "core/profile.h"
 
@@ -22,11 +23,19 @@ class Timesheet {
   void join(std::uint32_t rank, int pid, Time now);
   void leave(std::uint32_t rank, int pid, Time now);
   void charge(std::uint32_t rank, const Delay& delay, Time now);
+  /// For waits for other ranks that the node hears of only afterwards.
+  void charge_unseen(std::uint32_t rank, Duration waited, Time now);
   void charge_fault(std::uint32_t rank, PageId page, Access access, Time since, Time now);
 
   /// Since the last clear(), without the waits that have not ended.
   [[nodiscard]] Profile read(Time now);
   void clear(Time now);
+  /// Since the rank last joined with no other process there, whatever has been cleared. Without `starved`.
+  [[nodiscard]] RankTimes times_of(std::uint32_t rank, Time now);
+  /// The oldest first.
+  [[nodiscard]] std::span<const int> processes_of(std::uint32_t rank) const {
+    return accounts_.contains(rank) ? std::span{accounts_.at(rank).pids} : std::span<const int>{};
+  }
 
  private:
   /// A stretch of a rank's life, short enough for the number of its busy threads to be steady.
@@ -39,6 +48,7 @@ class Timesheet {
     Duration polling{};
   };
   struct Account {
+    std::uint32_t rank = 0;
     std::vector<int> pids;
     Duration processor_time{};
     Slice slice;
@@ -48,6 +58,7 @@ class Timesheet {
   void sample(FaultSample fault);
 
   std::map<std::uint32_t, Account> accounts_;
+  std::map<std::uint32_t, RankTimes> times_;
   Profile profile_;
   /// One fault is sampled in each stride of their summed time.
   static constexpr Duration first_stride = std::chrono::microseconds{100};

@@ -1,3 +1,5 @@
+#include <utility>
+
 #include "core/invariant.h"
 #include "record/events.h"
 #include "record/placement.h"
@@ -112,22 +114,43 @@ void end_run(JobRecord& record, State state, int status, std::string_view why) {
   if (state == State::finished && record.unattached == 0) finish_job(record);
   if (record.held() && !record.has_checkpoint) set_block(record, Block::settled);
   record.state = state;
+  record.move = Stop::none;
   record.status = static_cast<std::uint8_t>(status);
   record.reason.set(why);
   set_exclusive(record, false);
 }
 
+void note_restart(JobRecord& record) {
+  std::vector<Restart>& last = record.restarts;
+  if (record.attempts == 0 || (!last.empty() && last.back().number == record.attempts)) return;
+  if (last.size() == most_restarts_kept) last.erase(last.begin());
+  last.push_back({record.attempts, record.step, !record.after_loss, record.reason.get()});
+}
+
 void restart(JobRecord& record, std::string_view why) {
   record.state = State::starting;
+  record.move = Stop::none;
   record.reason.set(why);
+  note_restart(record);
   // A program may use the block before it restores, and must not find cells that have moved.
   if (record.begun && record.moved_cells && record.held() && record.starts_from_checkpoint())
     order_rewind(record);
 }
 
+/// The running attempt gives way to one on other nodes, as soon as that loses no step.
+void ask_to_move(JobRecord& record, std::string_view why) {
+  if (record.stop != Stop::none || record.move != Stop::none) return;
+  if (!record.attempt_restored() || record.filling != 0) return restart(record, why);
+  record.move = Stop::asked;
+  record.reason.set(why);
+}
+
+bool fits_in_record(const NodeSet& nodes) { return edges_of(nodes).count() <= 2 * most_node_ranges; }
+
 /// The run is then as if it had just begun on a folder that had the copy for its checkpoint.
 void finish_filling(JobRecord& record) {
   record.filling = record.attempts = record.stalls = 0;
+  record.restarts.clear();
   record.state = State::starting;
   order_rewind(record);
   record.cadence = {record.cadence.max_lost};
@@ -151,6 +174,7 @@ void lose_attempt(JobRecord& record, const Loss& loss) {
       record.has_checkpoint)
     record.stop = Stop::saved;
   if (record.stop == Stop::saved) return end_run(record, State::failed, stopped_status, "");
+  if (record.move == Stop::saved) return restart(record, record.reason.get());
   if (record.attempts != 0) {
     if (const std::string bar = bar_to_restart(record, loss.most_stalls); !bar.empty())
       return end_run(record, State::failed, loss.status, loss.why + ", " + bar);
@@ -186,6 +210,8 @@ Verdict on(JobRecord& record, const BeginRun& event) {
   record.cadence.max_lost = event.max_lost;
   record.attempts = record.stalls = 0;
   record.begun = record.after_loss = false;
+  record.drained = record.slow = {};
+  record.restarts.clear();
   return accepted;
 }
 
@@ -246,7 +272,7 @@ Verdict on(JobRecord& record, const BeginAttempt& event) {
   record.attempt = std::max(record.attempt, event.ended) + 1;
   ++record.attempts;
   const NodeSet trusted = record.usable & ~event.suspects;
-  record.placed = trusted.any() ? trusted : record.usable;
+  record.placed = preferred(record, trusted.any() ? trusted : record.usable);
   record.after_loss = false;
   record.unattached = 0;
   // Each rank then stands for a host.
@@ -263,12 +289,40 @@ Verdict on(JobRecord& record, const LoseAttempt& event) {
 Verdict on(JobRecord& record, const OfferNodes& event) {
   const bool listed = record.launchers[raw(event.host)];
   if (!open_to_launchers(record, event.run) || (!listed && !event.may_rejoin)) return overtaken;
-  const bool known = listed && (record.usable & event.nodes) == event.usable;
+  const bool returns = event.returns && fits_in_record(record.drained & ~event.nodes);
+  const NodeSet returned = returns ? record.drained & event.nodes : NodeSet{};
+  const bool known = listed && (record.usable & event.nodes) == event.usable && returned.none();
+  record.drained &= ~returned;
   record.launchers.set(raw(event.host));
   record.usable = (record.usable & ~event.nodes) | event.usable;
-  if (record.stop != Stop::none || !could_spread(record, event.usable)) return known ? needless : accepted;
-  record.after_loss = false;
-  restart(record, "a node has come back, so ranks need no longer share one");
+  if (record.stop != Stop::none || record.move != Stop::none || !could_spread(record, event.usable))
+    return known ? needless : accepted;
+  ask_to_move(record, "a node has come back, so ranks need no longer share one");
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const Drain& event) {
+  if (record.run != event.run || !record.active() || record.unlaunched) return overtaken;
+  const NodeSet drained = event.undo ? record.drained & ~event.nodes : record.drained | event.nodes;
+  if (std::exchange(record.drained, drained) == drained) return needless;
+  if (!fits_in_record(drained)) return overtaken;
+  if (event.undo) return accepted;
+  if ((record.usable & ~drained).none()) return overtaken;
+  if (record.state != State::running || !has_ranks_on(record, event.nodes)) return accepted;
+  if (!record.can_move()) return overtaken;
+  ask_to_move(record, event.why);
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const ReplaceStraggler& event) {
+  if (!record.runs(event.attempt) || !record.can_move() || !fits_in_record(event.nodes)) return overtaken;
+  if (record.stop != Stop::none || record.move != Stop::none) return overtaken;
+  const auto has_spare = [&] { return (preferred(record, record.usable) & event.nodes).none(); };
+  record.slow |= event.nodes;
+  // Earlier stragglers may have recovered.
+  if (!fits_in_record(record.slow) || !has_spare()) record.slow = event.nodes;
+  if (!has_spare()) return overtaken;
+  ask_to_move(record, event.why);
   return accepted;
 }
 
@@ -409,7 +463,7 @@ Verdict on(JobRecord& record, const Commit& event) {
   record.rewinding = event.for_restore;
   if (alone) record.filling = 0;
   record.at_start = event.for_restore || record.filling != 0;
-  if (event.stops) record.stop = Stop::saved;
+  if (event.stops) (record.stop != Stop::none ? record.stop : record.move) = Stop::saved;
   if (record.held()) {
     record.contents = Contents::mid_step;
   } else if (record.left_unrestorable() && !record.loading() && !(alone && record.restores)) {

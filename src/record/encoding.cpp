@@ -4,6 +4,7 @@
 
 #include "core/invariant.h"
 #include "record/older_formats.h"
+#include "record/placement.h"
 
 namespace fdsm::job {
 namespace {
@@ -29,7 +30,7 @@ void for_each_field(Record& r, Visit&& visit) {
   all(r.block.changes, r.block.now, r.block.tries, r.contents, r.has_checkpoint, r.step,
       r.changes_at_checkpoint, r.rewinding, r.load.target, r.load.names_before, r.load.names);
   all(r.unattached, r.cadence.max_lost, r.cadence.cost, r.cadence.uptime, r.cadence.between_failures);
-  all(r.stop, r.lineage, r.origin, r.filling, r.branches, r.at_start);
+  all(r.stop, r.lineage, r.origin, r.filling, r.branches, r.at_start, r.move);
 }
 
 /// A bit a node, without the zero bytes at the end.
@@ -54,11 +55,30 @@ struct Writer {
       page.at(at++) = static_cast<std::byte>(static_cast<std::uint64_t>(value) >> CHAR_BIT * byte);
   }
   void operator()(Duration time) { (*this)(time.count()); }
-  /// As many as fit.
-  void bytes(std::string_view all) {
-    all = all.substr(0, page.size() - at - sizeof(Length));
+  /// As many as fit, with `spare` bytes left.
+  void bytes(std::string_view all, std::size_t spare = 0) {
+    all = all.substr(0, page.size() - at - sizeof(Length) - spare);
     (*this)(static_cast<Length>(all.size()));
     for (const char one : all) (*this)(one);
+  }
+  void ranges(const NodeSet& set) {
+    const NodeSet edges = edges_of(set);
+    if (edges.none() && at + sizeof(Length) > page.size()) return;
+    (*this)(static_cast<Length>(edges.count()));
+    if (edges.none()) return;
+    for (const NodeId edge : members(edges)) (*this)(static_cast<Length>(edge));
+  }
+  /// The newest first, and as many as fit.
+  void restarts(const std::vector<Restart>& all) {
+    for (std::size_t i = all.size(); i-- > 0;) {
+      const auto& [number, step, planned, cause] = all[i];
+      if (at + sizeof number + sizeof step + sizeof planned + sizeof(Length) + cause.size() > page.size())
+        return;
+      (*this)(number);
+      (*this)(step);
+      (*this)(planned);
+      bytes(cause);
+    }
   }
 };
 
@@ -96,6 +116,27 @@ struct Reader {
       set[node] = (bits[node / CHAR_BIT] >> node % CHAR_BIT & 1) != 0;
     return set;
   }
+  NodeSet ranges() {
+    NodeSet set;
+    Length edges = 0;
+    for ((*this)(edges); edges > 0; --edges) {
+      Length edge = 0;
+      (*this)(edge);
+      set ^= ~NodeSet{} << edge;
+    }
+    return set;
+  }
+  std::vector<Restart> restarts() {
+    for (std::vector<Restart> all;;) {
+      Restart one;
+      (*this)(one.number);
+      (*this)(one.step);
+      (*this)(one.planned);
+      one.cause = bytes();
+      if (!whole || one.number == 0) return all;
+      all.insert(all.begin(), std::move(one));
+    }
+  }
 };
 
 }  // namespace
@@ -109,7 +150,10 @@ std::array<std::byte, page_size> encode(const JobRecord& record) {
   writer.at = sets_at;
   for (const NodeSet* set : {&record.launchers, &record.usable, &record.placed}) writer.bytes(bits_of(*set));
   writer.bytes(record.reason.get());
-  writer.bytes(record.command.get());
+  const std::size_t edges = edges_of(record.drained).count() + edges_of(record.slow).count();
+  writer.bytes(record.command.get(), edges == 0 ? 0 : sizeof(Length) * (2 + edges));
+  for (const NodeSet* set : {&record.drained, &record.slow}) writer.ranges(*set);
+  writer.restarts(record.restarts);
   return writer.page;
 }
 
@@ -126,7 +170,11 @@ std::optional<JobRecord> decode(std::span<const std::byte, page_size> page) {
   for (NodeSet* set : {&record.launchers, &record.usable, &record.placed}) *set = reader.nodes();
   record.reason.set(reader.bytes());
   record.command.set(reader.bytes());
-  return reader.whole ? std::optional{record} : std::nullopt;
+  if (!reader.whole) return std::nullopt;
+  // An earlier version's page may end here, and the rest then reads as zeros.
+  for (NodeSet* set : {&record.drained, &record.slow}) *set = reader.ranges();
+  record.restarts = reader.restarts();
+  return record;
 }
 
 call::Modify bell_ring(const Layout& layout) {

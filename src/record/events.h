@@ -78,7 +78,7 @@ struct Loss {
   std::uint32_t most_stalls = 0;
 };
 
-/// The job starts again if it can, and otherwise fails.
+/// The job starts again if it can, and otherwise fails. This also ends a move that has been saved.
 struct LoseAttempt {
   std::uint32_t run = 0;
   Stage at;
@@ -86,13 +86,29 @@ struct LoseAttempt {
 };
 
 /// The host takes part, with the `usable` ones of its `nodes`. If that relieves crowded nodes, a job that
-/// restores starts again.
+/// restores moves.
 struct OfferNodes {
   std::uint32_t run = 0;
   NodeId host{};
   NodeSet nodes;
   NodeSet usable;
   bool may_rejoin = true;  ///< If the host has been removed.
+  bool returns = false;    ///< Its launcher is new, as after a reboot. That ends a drain.
+};
+
+/// From anybody. The job moves off these nodes, or may use them again.
+struct Drain {
+  std::uint32_t run = 0;
+  NodeSet nodes;
+  std::string why;
+  bool undo = false;
+};
+
+/// The job moves off these nodes, if that crowds no others.
+struct ReplaceStraggler {
+  std::uint32_t attempt = 0;
+  NodeSet nodes;
+  std::string why;
 };
 
 /// Later attempts get no ranks there.
@@ -243,11 +259,12 @@ struct UndoLoad {
   Seen seen;
 };
 
-struct Event : std::variant<BeginRun, BeginJob, BeginAttempt, LoseAttempt, OfferNodes, WithdrawNodes,
-                            RemoveHost, EndRun, Abandon, AskToStop, NoteInput, NoteUnattached, NoteChange,
-                            NoteMove, HoldBlock, OrderRestore, ConcludeRestore, CloseBlock, ReopenBlock,
-                            Commit, OrderLoneRestore, Rewound, AcceptLoss, PinCheckpoint, PinForArchive,
-                            Unpin, FenceLoader, BeginLoad, CancelLoad, NoteNames, UndoLoad> {
+struct Event
+    : std::variant<BeginRun, BeginJob, BeginAttempt, LoseAttempt, OfferNodes, Drain, ReplaceStraggler,
+                   WithdrawNodes, RemoveHost, EndRun, Abandon, AskToStop, NoteInput, NoteUnattached,
+                   NoteChange, NoteMove, HoldBlock, OrderRestore, ConcludeRestore, CloseBlock, ReopenBlock,
+                   Commit, OrderLoneRestore, Rewound, AcceptLoss, PinCheckpoint, PinForArchive, Unpin,
+                   FenceLoader, BeginLoad, CancelLoad, NoteNames, UndoLoad> {
   using variant::variant;
 };
 

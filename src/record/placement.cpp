@@ -92,10 +92,17 @@ std::uint32_t crowding(std::span<const NodeId> placement) {
   return std::ranges::max(load);
 }
 
+NodeSet preferred(const JobRecord& record, const NodeSet& nodes) {
+  const NodeSet staying = (nodes & ~record.drained).any() ? nodes & ~record.drained : nodes;
+  const NodeSet quick = staying & ~record.slow;
+  if (quick == staying || quick.none()) return staying;
+  return crowding(place_ranks(record, quick)) <= crowding(place_ranks(record, staying)) ? quick : staying;
+}
+
 bool could_spread(const JobRecord& record, const NodeSet& nodes) {
-  if (record.state != State::running || !record.can_restart() || (nodes & ~record.placed).none())
-    return false;
-  return crowding(place_ranks(record, record.usable | nodes)) < crowding(placement(record));
+  if (record.state != State::running || !record.can_move() || (nodes & ~record.placed).none()) return false;
+  return crowding(place_ranks(record, preferred(record, record.usable | nodes))) <
+         crowding(placement(record));
 }
 
 bool has_ranks_on(const JobRecord& record, const NodeSet& nodes) {

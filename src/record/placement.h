@@ -28,11 +28,15 @@ namespace fdsm::job {
 /// The most ranks that share one node.
 [[nodiscard]] std::uint32_t crowding(std::span<const NodeId> placement);
 
+/// Those of `nodes` that an attempt would use. See JobRecord::drained and `slow`.
+[[nodiscard]] NodeSet preferred(const JobRecord& record, const NodeSet& nodes);
 /// Whether starting again would relieve nodes that have several ranks.
 [[nodiscard]] bool could_spread(const JobRecord& record, const NodeSet& nodes);
 [[nodiscard]] bool has_ranks_on(const JobRecord& record, const NodeSet& nodes);
 
 [[nodiscard]] std::vector<NodeId> members(const NodeSet& set);
 [[nodiscard]] NodeSet set_of(std::span<const NodeId> nodes);
+/// The nodes at which a range of the set begins, and those that follow one.
+[[nodiscard]] inline NodeSet edges_of(const NodeSet& set) { return set ^ (set << 1); }
 
 }  // namespace fdsm::job

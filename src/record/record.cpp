@@ -13,7 +13,7 @@ Era JobRecord::era() const {
           .block = block,
           .arrangement = {.recuts = 0, .restores = restore},
           .rewound = rewinding ? restore - 1 : restore,
-          .stopping = stop != Stop::none ? attempt : 0};
+          .stopping = stop != Stop::none || move != Stop::none ? attempt : 0};
 }
 
 Contents JobRecord::contents_once_changed() const {
@@ -55,6 +55,7 @@ std::string_view flaw_in(const JobRecord& record) {
        "ranks run on a block that is being replaced"},
       {record.stop != Stop::saved || record.state == State::running || record.state == State::failed,
        "a run goes on after its stop"},
+      {record.move == Stop::none || record.state == State::running, "a move outlasts its attempt"},
       {record.filling == 0 || !record.last_job.finished, "a job has finished, and was never loaded"},
       {!exclusive || (record.active() && record.restores && record.held()),
        "others are shut out, but no job that restores is running"},

@@ -48,11 +48,11 @@ enum class Contents : std::uint8_t {
   beyond_recall,
 };
 
-/// How far a run has come in a clean stop.
+/// How far an attempt has come in a clean stop.
 enum class Stop : std::uint8_t {
   none,
   asked,  ///< Its next checkpoint is its last.
-  saved,  ///< Its ranks never leave that checkpoint. However the run ends now, it has `stopped_status`.
+  saved,  ///< Its ranks never leave that checkpoint.
 };
 /// EX_TEMPFAIL: the same command, with --continue, will get further.
 inline constexpr int stopped_status = 75;
@@ -109,6 +109,18 @@ struct HostRun {
 };
 using HostRuns = std::array<HostRun, 16>;
 
+/// Why one of a run's attempts was followed by another.
+struct Restart {
+  std::uint32_t number = 0;  ///< From one.
+  std::uint64_t step = 0;    ///< That the job went on from.
+  bool planned = false;      ///< It was a move, and lost no step.
+  std::string cause;
+};
+/// Of a run's last restarts.
+inline constexpr std::size_t most_restarts_kept = 16;
+/// Of consecutive nodes, in JobRecord::drained and in `slow`. More would not fit in the page.
+inline constexpr std::size_t most_node_ranges = 30;
+
 /// The default is the record of a new cluster. A *run* is one `fdsm run`, on all its hosts. It has one
 /// *attempt* for each time that it starts the ranks. A new field must be listed in encoding.cpp too.
 struct JobRecord {
@@ -145,11 +157,15 @@ struct JobRecord {
   bool after_loss = false;   ///< The last attempt was ended by a failure, and not to spread the ranks.
   /// One more than a rank of the last attempt that has exited with zero and never attached, or zero.
   std::uint32_t unattached = 0;
-  Stop stop = Stop::none;
-  NodeSet launchers;  ///< The hosts that take part, each named by its first node.
-  NodeSet usable;     ///< The nodes that could take ranks now.
-  NodeSet placed;     ///< Those that could when the attempt began. See placement.h.
-  Text<252> reason;   ///< Why the last attempt ended, or this one is to stop.
+  Stop stop = Stop::none;  ///< For good. Once it is saved, the run has `stopped_status`, however it ends.
+  Stop move = Stop::none;  ///< To start again on other nodes.
+  NodeSet launchers;       ///< The hosts that take part, each named by its first node.
+  NodeSet usable;          ///< The nodes that could take ranks now.
+  NodeSet placed;          ///< Those that could when the attempt began. See placement.h.
+  NodeSet drained;         ///< These get ranks only if no other node is left.
+  NodeSet slow;            ///< These only if other nodes would be more crowded.
+  Text<252> reason;        ///< Why the last attempt ended, or this one is to stop.
+  std::vector<Restart> restarts;
 
   // The job.
   LastJob last_job;
@@ -189,6 +205,8 @@ struct JobRecord {
   [[nodiscard]] bool loading() const { return block.now == Block::loading; }
   /// The job calls fdsm_restore, and that would undo all that its attempts have done.
   [[nodiscard]] bool can_restart() const { return restores && contents != Contents::beyond_recall; }
+  /// Its ranks can be taken to other nodes.
+  [[nodiscard]] bool can_move() const { return can_restart() && !unlaunched; }
   /// A job has lent under an earlier version, and others may have seen stores that are on no keeper.
   [[nodiscard]] bool unsettled() const { return settled < lender; }
   /// The last attempt has finished a restore.

@@ -21,6 +21,8 @@ struct Question {
   bool profile = false;
   /// Start that account afresh.
   bool forget_profile = false;
+  /// Also report how each rank is doing.
+  bool progress = false;
 };
 
 struct Reading {
@@ -42,6 +44,7 @@ struct NodeReport {
   Profile profile;
   std::string folder;           ///< The cluster's, on the node's host. Absolute.
   std::uint32_t host_list = 0;  ///< The digest of the one that it goes by.
+  NodeProgress progress{};
 
   /// Zero if the node has no such counter.
   [[nodiscard]] std::uint64_t operator[](std::string_view name) const {

@@ -147,6 +147,20 @@ TEST(CurrentFormat, TheLargestClusterCostsOnlyTheEndOfTheCommand) {
   EXPECT_EQ(record.command.get(), std::string(251, 'c'));
 }
 
+TEST(CurrentFormat, ItKeepsItsDrainedAndSlowNodesBeforeItsRestarts) {
+  JobRecord full{.revision = 1};
+  for (std::size_t range = 0; range < most_node_ranges; ++range) full.drained.set(most_nodes - 1 - 2 * range);
+  full.slow = full.drained >> 7;
+  full.reason.set(std::string(300, 'r'));
+  full.command.set(std::string(600, 'c'));
+  for (std::uint32_t number = 1; number <= most_restarts_kept; ++number)
+    full.restarts.push_back({number, 40, true, full.reason.get()});
+  EXPECT_EQ(decode(encode(full)).value().restarts.back().number, most_restarts_kept);
+  full.launchers = full.usable = full.placed = ~NodeSet{};
+  const JobRecord record = decode(encode(full)).value();
+  EXPECT_TRUE(record.drained == full.drained && record.slow == full.slow);
+}
+
 TEST(CurrentFormat, ALengthThatLeadsOutOfThePageIsRefused) {
   auto page = encode({.revision = 1});
   page[513] = std::byte{0xff};

@@ -40,6 +40,7 @@ std::vector<int> key_of(const World& world) {
           r.begun,
           r.filling != 0,
           r.state < State::finished ? raw(r.stop) : 0,
+          raw(r.move),
           r.attempts != 0,
           r.strict,
           r.restores,
@@ -72,7 +73,9 @@ std::vector<Event> events_for(const World& world) {
   std::vector<Event> events{BeginAttempt{r.run, r.attempt, r.restore},
                             LoseAttempt{r.run, {r.state, r.attempt}, loss},
                             LoseAttempt{r.run, {r.state, r.attempt}},
-                            OfferNodes{r.run, {}, 0b11, 0b11},
+                            OfferNodes{r.run, {}, 0b111, 0b111},
+                            Drain{r.run, 1},
+                            ReplaceStraggler{r.attempt, 1},
                             WithdrawNodes{r.run},
                             RemoveHost{r.run, {}, 1, loss},
                             EndRun{r.run, 0},
@@ -106,7 +109,7 @@ std::vector<Event> events_for(const World& world) {
                                  .ranks = 1,
                                  .homes = 1,
                                  .launchers = 1,
-                                 .usable = 1,
+                                 .usable = 0b11,
                                  .strict = strict});
   // As launchers allow it.
   const bool in_turn = !r.last_job.finished && !r.left_unrestorable() && r.contents != Contents::given_up;
@@ -116,7 +119,7 @@ std::vector<Event> events_for(const World& world) {
   }
   events.emplace_back(BeginJob{.revision = r.revision, .start = Start::erase, .filling = 1});
   if (r.attempt != 0 && (world.truth.restored || !r.held()) && !r.rewinding)
-    for (const bool stops : {false, r.stop == Stop::asked})
+    for (const bool stops : {false, r.stop == Stop::asked || r.move == Stop::asked})
       events.emplace_back(Commit{.attempt = r.attempt, .stops = stops});
   events.push_back(world.truth.ordered ? Event{ConcludeRestore{r.attempt}} : OrderRestore{r.attempt});
   if (world.truth.ordered && !r.has_checkpoint)

@@ -98,5 +98,56 @@ TEST_F(Transitions, ASuspectGetsNoRankSoItsLossCostsNoSecondRestart) {
   EXPECT_TRUE(record.runs(2));
 }
 
+TEST_F(Transitions, ADrainWaitsForACheckpointAndIsNoFailure) {
+  start(5, true);
+  submit(ConcludeRestore{1});
+  submit(Drain{1, only(2), "drained"});
+  EXPECT_TRUE(record.runs(1));
+  EXPECT_EQ(record.era().stopping, 1U);
+  submit(Commit{.attempt = 1, .step = 7, .stops = true});
+  submit(LoseAttempt{1, {record.state, 1}, {.most_stalls = 0}});
+  begin_attempt(1);
+  EXPECT_FALSE(has_ranks_on(record, only(2)));
+  EXPECT_FALSE(could_spread(record, only(2)));
+  EXPECT_EQ(record.stalls, 0U);
+  EXPECT_EQ(record.cadence.between_failures, Duration{});
+  EXPECT_TRUE(record.restarts.at(0).planned);
+  EXPECT_EQ(record.restarts.at(0).cause, "drained");
+
+  submit(ConcludeRestore{2});
+  submit(OfferNodes{.run = 1, .host = NodeId{2}, .nodes = only(2), .usable = only(2), .returns = true});
+  EXPECT_TRUE(record.runs(2));
+  EXPECT_EQ(record.era().stopping, 2U);
+  lose_attempt();
+  EXPECT_EQ(record.stalls, 1U) << "a loss before the checkpoint is still a failure";
+}
+
+TEST_F(Transitions, AStopOutranksAMove) {
+  start(4, true);
+  submit(ConcludeRestore{1});
+  submit(Drain{1, only(2)});
+  submit(Commit{.attempt = 1, .stops = true});
+  submit(AskToStop{1});
+  lose_attempt();
+  EXPECT_TRUE(record.stopped());
+}
+
+TEST_F(Transitions, AStragglerIsReplacedOnlyByASpareAndIsThenTheLastSpare) {
+  start(4, true);
+  submit(ReplaceStraggler{1, only(1)});
+  begin_attempt(1);
+  EXPECT_EQ(placement(record)[1], NodeId{4});
+  lose_host(3);
+  begin_attempt(2);
+  EXPECT_EQ(placement(record)[1], NodeId{1});
+  EXPECT_FALSE(job::apply(record, ReplaceStraggler{3, only(1)}));
+}
+
+TEST_F(Transitions, AJobThatNeverRestoredIsNotMoved) {
+  start(4, false);
+  EXPECT_FALSE(job::apply(record, Drain{1, only(1)}));
+  EXPECT_FALSE(job::apply(record, ReplaceStraggler{1, only(1)}));
+}
+
 }  // namespace
 }  // namespace fdsm::job

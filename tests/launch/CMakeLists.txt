@@ -2,7 +2,7 @@ add_executable(host_list_tests host_list_test.cpp moving_test.cpp node_count_tes
 target_link_libraries(host_list_tests PRIVATE fdsm_launch GTest::gtest_main)
 add_test(NAME launch.host_list COMMAND host_list_tests)
 
-add_executable(time_split_tests time_split_test.cpp)
+add_executable(time_split_tests stragglers_test.cpp time_split_test.cpp)
 target_link_libraries(time_split_tests PRIVATE fdsm_launch fdsm_programs GTest::gtest_main)
 add_test(NAME launch.time_split COMMAND time_split_tests)
 
@@ -39,6 +39,9 @@ fdsm_user_test(launch.onlookers test_wrappers.py CLASS Onlookers)
 fdsm_user_test(launch.wrappers_elsewhere test_wrappers.py CLASS Elsewhere)
 fdsm_user_test(launch.stopping test_stopping.py)
 fdsm_user_test(launch.clean_stop test_clean_stop.py)
+fdsm_user_test(launch.job_view test_job_view.py CLASS View)
+fdsm_user_test(launch.drain test_job_view.py CLASS Drain)
+fdsm_user_test(launch.stragglers test_job_view.py CLASS Stragglers)
 fdsm_user_test(launch.series test_series.py ONLY_WITH Faults TIMEOUT 3600)
 fdsm_user_test(launch.profile test_profile.py)
 fdsm_user_test(launch.seams test_seams.py ALSO_UNLENT)
