@@ -131,6 +131,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [A clean stop](clean-stop.md) | current |
 | [Stragglers, drains and a view of the job](stragglers.md) | current |
 | [An archive of checkpoints](archive.md) | current |
+| [Variables and files outside the block](private-state.md) | current |
 
 ## Testing
 

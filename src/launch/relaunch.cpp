@@ -28,14 +28,16 @@ class Relauncher {
       auto status = launch(*nodes, before->run, begun);
       FDSM_TRY(status);
       if (stop_signal_ != 0) return 128 + stop_signal_;
-      if (*status == 0) return 0;
-      auto left = answering_nodes();
-      FDSM_TRY(left);
-      const bool lost_nodes = !std::ranges::includes(*left, *nodes);
-      if (std::ranges::none_of(site_.nodes, [&](NodeId node) { return left->contains(node); })) {
-        FDSM_TRY(start_own_node());
-        left->insert(site_.nodes.front());
+      if (*status == 0) {
+        // A site's script around mpirun may drop its status.
+        const auto now = record(10 * look_interval);
+        if (!now || now->run == before->run || now->state != job::State::failed) return 0;
+        status = now->status;
       }
+      FDSM_TRY(keep_own_node());
+      const auto left = answering_nodes();
+      FDSM_TRY(left);
+      const bool lost_nodes = std::exchange(lost_own_nodes_, false) || !std::ranges::includes(*left, *nodes);
       const auto after = record_once_ended(before->run);
       if (stop_signal_ != 0) return 128 + stop_signal_;
       FDSM_TRY(after);
@@ -100,6 +102,7 @@ class Relauncher {
       if (const int number = take_signal(); number != 0) process->signal(number);
       if (ready != 0) continue;
       if (overdue == never) {
+        if (stop_signal_ == 0 && !lost_own_nodes_) (void)keep_own_node();
         const auto now = record(look_interval);
         if (now && now->run != last_run && !now->active() && now->state != job::State::finished)
           overdue = boot_time() + time_to_exit;
@@ -134,7 +137,10 @@ class Relauncher {
   }
 
   /// Without one, we could not even learn how the job has ended.
-  [[nodiscard]] Result<> start_own_node() const {
+  [[nodiscard]] Result<> keep_own_node() {
+    if (std::ranges::any_of(site_.nodes, [&](NodeId node) { return running_pid(site_.folder, node) != 0; }))
+      return {};
+    lost_own_nodes_ = true;
     const auto up =
         Process::start({.program = self_,
                         .arguments = {self_, "cluster", "up", "--dir=" + site_.folder.root.string(),
@@ -173,6 +179,7 @@ class Relauncher {
   const off_t input_start_ = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
   const Fd signals_ = take_signals();
   int stop_signal_ = 0;
+  bool lost_own_nodes_ = false;  ///< During this launch.
 };
 
 }  // namespace

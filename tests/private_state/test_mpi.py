@@ -13,7 +13,7 @@ from jobs import STEPPER, HostsTest, eventually, node_pid, steps  # noqa: E402
 MPIRUN = f"{os.environ['MPIEXEC']} --allow-run-as-root --oversubscribe --bind-to none"
 MPIRUN += " --mca btl self,vader --mca mpi_yield_when_idle 1 -n 2"
 AGAIN = "the job is started again"
-# Starts a rank on each of the first two hosts. Like mpirun, it hangs once a host is lost.
+# Starts a rank on each of the first two hosts. It drops their status, and hangs at the second loss.
 LAUNCHER = """
 import os, subprocess, sys, time
 hosts, *command = sys.argv[1:]
@@ -23,7 +23,7 @@ for rank, host in enumerate(hosts.split(",")[:2]):
     place = {"PMI_RANK": str(rank), "PMI_SIZE": "2", "FDSM_LAUNCH": str(os.getpid())}
     own = [word.replace("host-0", f"host-{int(host[-1]) - 1}") for word in command]
     ranks.append(subprocess.Popen(own, env=os.environ | place))
-if any([rank.wait() for rank in ranks]):
+if any([rank.wait() for rank in ranks]) and hosts.count(",") == 3:
     time.sleep(1000)
 """
 
@@ -73,6 +73,8 @@ class Relaunch(HostsTest):
         job.await_line("passed")
         os.kill(node_pid(self.dir_of(1), 1), signal.SIGKILL)
         job.await_line("launching on " + ",".join(f"{self.prefix}{host}" for host in (1, 3, 4, 5)))
+        self.await_restart(job)
+        os.kill(node_pid(self.dir_of(0), 0), signal.SIGKILL)
         self.await_restart(job)
         self.finish(job)
         eventually(lambda: len(self.survivors()) == 4, "only the nodes were left")

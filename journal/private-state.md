@@ -1,0 +1,56 @@
+# Variables and files outside the block
+
+Status: current.
+
+## The problem
+
+Real Fortran models keep their state in COMMON blocks and allocatable arrays. A trial port needed 49 lines that copied changed pages, and a retry loop around `mpirun`.
+Appending gave 356 NetCDF records for 301, a log lost 40 of 87 steps, and two fields dumped in a row came from different steps.
+
+## Where the copies lie
+
+In the block, so that overlap, stops, dumps and archives need no new code. Only the last option was built.
+
+| option | result |
+| --- | --- |
+| A named array for each variable | Arrays begin at offset 0, where the ocean and the manual's first example keep their own bytes. Sizes that differ by rank would make the call collective |
+| One for each rank | The directory has 4,992 slots, and each is won by a race among all ranks |
+| The block's last pages, with no name | An archive may be loaded into a larger block, whose end is elsewhere |
+| Pieces at the end, with their offsets in their names | They keep their places in a larger block, where arrays go round them. Ranks take room by one atomic addition, and pieces grow by an eighth |
+
+A program may still store to that end. So each value has a checksum, which is zero for fresh room, and is compared before any overwrite.
+Changed pages are found by comparing. Write protection would fail system calls and MPI transfers into the variable, and unaligned variables share pages with others.
+
+## Choices of contract
+
+- Nothing is collective. A meeting inside `fdsm_restore` would have let step 0 hold the variables, but would change what a timeout means for every program. Instead the process keeps their first values until its first checkpoint.
+- A name that an attempt does not protect keeps its value. Dropping it would silently reset a routine that protects its variables at its first call, since the first step after a failure may take a checkpoint.
+- A file needs two facts that no restore may undo: its length when the job first came to it, and whether some rank has cut it for this restore. Control pages would lose the first with the hosts' disks,
+  and cannot tell whether one path on two hosts is one file. A note beside the file does both.
+- A file that does not match is left alone, and the job goes on. A refusal would let a rotated log end a run of days.
+- MPI cannot start a process twice in one launch, so `fdsm join --launcher` stands outside `mpirun`. `join` has no `--archive`: a load is an attempt of its own, and the last copy needs a process on each host that outlives its rank.
+
+A wrong guess: that a note's first length holds whenever the checkpoint lacks the note's file. A rank that left a host's own disk and came back then cut saved lines. The note now has a step too.
+
+## Figures
+
+All are from a machine with a load of 60 to 120 on 32 cores. Four ranks of 64 MB, seconds for an update and `fdsm_checkpoint_start`, in two runs:
+
+| | array in the block | protected |
+| --- | --- | --- |
+| First checkpoint | 0.66, 0.50 | 0.62, 0.58 |
+| Fourth, all pages changed | 0.12, 0.15 | 0.13, 0.15 |
+| One page changed | 0.007, 0.008 | 0.028, 0.019 |
+
+The floor for the last row is reading both copies, 13 ms at 10 GB/s. 64 ranks with 30 variables and two files each restore and register in 1.1 to 1.4 s.
+
+The MPI example was to run within 3% of its unprotected time. **Wall times have not shown that either way.** On four ranks, 70,000 steps took 21.7, 27.6 and 33.9 s unprotected, in turn with 28.9, 31.1 and 26.1 s protected.
+Side by side on four cores each, 65,000 took 36.9 s unprotected and 33.9 s protected; three other such pairs were cut off at 42 s. The parts of one run of 32 s:
+
+| part | seconds | share |
+| --- | --- | --- |
+| All calls of `fdsm_step`, of which a checkpoint takes 0.06 | 0.18 | 0.6% |
+| Starting and ending, from runs of 100 steps. Attaching, protecting, restoring and detaching are 0.09 | 0.3 | 0.9% |
+| Processor time of each of five nodes, which counts only where ranks have every core | 0.7 | 2.1% |
+
+So a run of under 12 s cannot be within 3%.
