@@ -17,6 +17,13 @@ bool contested(const Page& page) {
   return !traffic.queue.empty() || traffic.saving || traffic.round;
 }
 
+/// Its turn will deal with an import as with one that came before it. A reader that pulls a page asks to
+/// import it just when the writer is about to open it, so it would be refused every time.
+bool only_awaits_own_turn(const Page& page) {
+  const Traffic& traffic = page.activity->traffic;
+  return traffic.turn_queued && traffic.queue.size() == 1 && !traffic.saving && !traffic.round;
+}
+
 }  // namespace
 
 void Pusher::note_writer(ProcessId process, PageId page) {
@@ -129,8 +136,8 @@ bool Pusher::grant(Peer reader, const msg::Import& import) {
       // A rank sends only at its beats.
       const bool too_late = page.hastened && import.gate != Gate{};
       const bool awaited = frames_.may_be_held(page) && context_.ports.memory.awaited(page.id) != Awaited::no;
-      if (!contested(page) && exports_.may_join(page, reader) && !too_late && !awaited)
-        pages.push_back(&page);
+      const bool idle = !contested(page) || only_awaits_own_turn(page);
+      if (idle && exports_.may_join(page, reader) && !too_late && !awaited) pages.push_back(&page);
     });
   });
   if (pages.size() != run.count) return false;

@@ -12,6 +12,11 @@ constexpr int most_adoptions_in_vain = 16;
 /// One may be a header that all ranks read.
 constexpr int orphans_that_show_a_tile = 2;
 
+/// Beyond the limit, pages would be saved to make room for guesses.
+std::uint64_t most_opened(const Settings& settings) {
+  return std::min(settings.dirty_limit, settings.resident_limit / 2) / 4 * 3;
+}
+
 }  // namespace
 
 void Reloader::expect(Page& page) {
@@ -178,6 +183,10 @@ void Reloader::go_on_loading() {
     if (!lacks(pages.front())) continue;
     Page& page = table_[coming_.emplace_back(pages.front())];
     page.demand().read = true;
+    // Each array's first stores would fault, and have the next array's strips fetched as a guess.
+    const std::uint64_t unsaved = context_.counters.dirty_pages + context_.counters.debts + coming_.size();
+    if (page.copy_set.empty() && page.traffic().queue.empty() && unsaved <= most_opened(context_.settings))
+      page.demand().write = true;
     table_.wake(page);
     --left;
   }

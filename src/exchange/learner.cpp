@@ -356,7 +356,11 @@ bool Learner::invalidated(PageId page, NodeId writer, std::uint64_t beat) {
   const auto life = static_cast<std::uint32_t>(written_at - std::min(written_at, copy.used_at));
   // A loop's last round is presumed to be followed by another, which says nothing of the others' copies.
   if (life != 0) copy.life = copy.life != 0 ? std::min(copy.life, life) : life;
-  if (life == 0 && copy.state == faulted) copy.life = 0;
+  if (life == 0 && copy.state == faulted) {
+    copy.life = 0;
+    // Its cues would go on fetching it, so no invalidation would tell its life again, which an import needs.
+    timetable_.forget(page);
+  }
   // A strip would otherwise be fetched on demand once more, which takes seconds between machines.
   if (!first || left_to_replay(copy.used_at) || life == 0 || hasty_misses_ >= most_hasty_misses ||
       !timetable_.alike(copy.used_at - 1, written_at) ||

@@ -92,6 +92,23 @@ class Learning : public testing::Test {
   std::vector<std::pair<Plan::Fetch, std::uint64_t>> pulls;
 };
 
+TEST_F(Learning, AStripCanStillBeImportedAfterAnEarlyInvalidationAtARestart) {
+  const auto step = [&] {
+    const std::uint64_t strip = 10 * (barriers % 2);
+    write(strip);
+    barrier(1);
+    read(strip);
+  };
+  costs_of(3000, step);
+  ASSERT_TRUE(learner.lesson(PageId{0}));
+  restart();
+  step();
+  write(0);
+  costs_of(20, step);
+  EXPECT_TRUE(learner.lesson(PageId{0}));
+  EXPECT_EQ(costs_of(20, step).misses, 0);
+}
+
 TEST_F(Learning, AStripIsForeseenAcrossALoopOfAnyLength) {
   const auto step = [&] {
     write(0, 10);

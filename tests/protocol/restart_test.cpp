@@ -220,6 +220,21 @@ TEST(Restart, MovedRankGetsTheRunBeforeItsFirstStore) {
   expect_at_hand(story, 0);
 }
 
+TEST(Restart, ReloadedPagesAreOpenForStoresWhichTheNextCheckpointKeeps) {
+  JobStory story;
+  lose_a_run(story, 4);
+  ASSERT_TRUE(story.store_at(*story.ranks[1], {PageId{0}, 0}, 9));
+  story.wait(100ms);
+  const Counters before = counters_of(story, story.node_of(1));
+  ASSERT_TRUE(story.store_at(*story.ranks[1], {PageId{3}, 0}, 40));
+  const Counters after = counters_of(story, story.node_of(1));
+  EXPECT_EQ(after.demand_faults + after.local_faults, before.demand_faults + before.local_faults);
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(2)));
+  ASSERT_EQ(story.resume(), 2U);
+  EXPECT_EQ(load_at(story, *story.ranks[0], {PageId{2}, 0}), 3U);
+  EXPECT_EQ(load_at(story, *story.ranks[0], {PageId{3}, 0}), 40U);
+}
+
 TEST(Restart, MovedRankGetsItsPagesAfterAFewLoads) {
   JobStory story;
   lose_a_run(story, 5);
