@@ -58,3 +58,48 @@ These are of 53438c62 with the changes in [reloading.md](reloading.md), on 16 co
 | `long-kills --length 110`, one run with two kills | 59,500 steps an hour, 0.44 of MPI's 136,400. `lost_percent` is 20, and the median step 45 ms |
 | `restart-rare`, two runs | 2.9 and 3.0 s, of which 0.8 and 0.9 are stopped. 6a8dcae took 2.0 to 2.5 on another such machine |
 | `restart-elsewhere`, one run | Steps take 1.13 times as long |
+
+## A restart left the job slow for good
+
+The figures below are of 58f7351c with switches, on 16 cores of an idle machine, unless they say otherwise.
+
+After three restarts of four, the median step stayed at 61 to 74 ms, against 47 to 52 before the first kill. Nodes sent over 3,000 messages a step, against about 800. `lost_percent` cannot see that.
+
+| Cause | Evidence | Fix |
+| --- | --- | --- |
+| A survivor keeps its cues. An invalidation in the beat of a page's first load erased its life, and the cues then pulled it for ever. An import needs the life, and one such page keeps all ranks off the board | On 8 ranks, two nodes each proposed one page 1,540 times with no life, and `board_meetings` stayed at 0 in other runs | The cues go with the life |
+| An owner refused an import while its own store was in the page's queue. A reader asks at just that moment, at every try | 145 of 155 refusals on 8 ranks; on 16, one strip was refused six times in a row | That store is no obstacle |
+
+The first guesses were pages whose bytes do not change, and the board's own back-off. Neither showed in a trace.
+
+## What a checkpoint costs
+
+A checkpoint every 24 steps, in ms beyond the usual steps: the median of six, and their range, in one run each. By estimate its 650 MB keep the disk busy for 200 ms.
+
+| Design | ms |
+| --- | --- |
+| **Overlapped, with the window that adapts**, two runs | 260 (210 to 333); 252 (216 to 278) |
+| Blocking | 339 (308 to 373) |
+| The narrowest window | 227 (183 to 312) |
+| Four times that | 258 (225 to 308) |
+| The whole checkpoint at once | 239 (204 to 309) |
+| All owners send one window at the same moments, every 32 ms | 212 (183 to 286) |
+| Two windows, every 60 ms | 227 (190 to 254) |
+
+None was adopted. The ranges overlap, and the best would save under 1% of a run with a kill a minute, with a period that suits one disk. Sending together does not make the keepers copy together, since each goes on when its own sync returns.
+Early saves were not tried: at such gaps every page is rewritten many times. The 70 ms of processor time are the bound. To near it, a keeper would have to frame its whole share at once, and leave the disk to write it.
+
+## The account
+
+Computed from those parts, for five minutes with a kill a minute.
+
+| Part | Each | Share |
+| --- | --- | --- |
+| Checkpoints, about 6 s apart | 0.255 s | 4.2% |
+| Work since the last commit | 3.3 s | 5.5% |
+| The first failure, which finds a gap of 15 to 20 s | About 6 s more | 2% |
+| [Stopped](reloading.md#opening-pages-as-they-are-loaded) | 0.6 s | 1% |
+| The first steps | 0.5 s | 0.8% |
+
+The pacer is unchanged. It takes the time until the commit for the cost, and the time until the last checkpoint for a failure's. The waste is flat around Young's gap: either may be out twofold for 6% more waste.
+With no failure, 0.255 s in 15 to 20 is 1.3 to 1.7%, and falls as the job runs on.

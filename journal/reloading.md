@@ -73,10 +73,33 @@ A node does not serve while it reads its log. With the quick start that takes 0.
 
 With a node lost for good and its core free, steps on 7 ranks took 1.4 to 1.8 times as long. The guest has its own core, but one thread exchanged both ranks' strips. Since ranks pass those themselves, it is [1.13](cost-of-protection.md).
 
+## Opening pages as they are loaded
+
+The reloader now opens each unshared page that it loads, up to three quarters of the dirty limit. These are of 58f7351c with a switch, on 16 ranks of an idle machine.
+
+| ms | Protected | Opened |
+| --- | --- | --- |
+| 10 fields: the first 14 steps after each of four kills in one run | 1,602; 1,511; 1,206; 1,628 | 1,488; 960; 1,276; 1,009 |
+| 70 fields: the first step, two runs in turns | 559; 447 | 654; 694 |
+| The next 23 | 1,655; 1,809 | 1,461; 1,589 |
+
+So it gains about 0.3 s with 24 MB a rank, some of that by making [a lasting slowdown](cost-of-protection.md#a-restart-left-the-job-slow-for-good) rarer. With 160 MB it only moves the cost into the first step.
+The guess that 65 steps each lose 10 ms to opening a field was wrong: steps 25 to 69 showed no sure difference. The price is a snapshot and one more fingerprint for each page that is only read.
+
+Ranks stood still for 0.52 to 0.66 s in those twelve restarts. One trace on a busy machine:
+
+| Seconds after the kill | |
+| --- | --- |
+| 0.06 | The launcher hears of the death |
+| 0.12 | The node's next start runs |
+| 0.22 | Its shards serve, and the ranks are started |
+| 0.53 | The ocean has made its own start, and the restore's resets begin |
+| 0.56 | Those are over at the new node |
+| 0.66 | Rank 0 computes |
+
 ## Left
 
-- Pages come back protected, and that is now the largest part. In one run on 8 ranks, the steps that each open a field took 48 ms with 38 or more local faults, against 37 ms with none.
-  So loading pages writable was dropped on thin evidence, and should be tried again on an idle machine. Imports are also learnt anew.
+- Imports are asked for anew, and a new node learns its strips from nothing.
 - Each page is still a `Fetch` of its own. Packed runs might halve the first step.
 - A node gives up after 16 requests in a row that bring nothing. One survivor of seven adopted nothing, perhaps for that reason.
 - Placement across machines does not know their cores, so a free core with no slot is found only by chance.
