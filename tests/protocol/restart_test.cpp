@@ -230,7 +230,7 @@ TEST(Restart, ReloadedPagesAreOpenForStoresWhichTheNextCheckpointKeeps) {
   const Counters after = counters_of(story, story.node_of(1));
   EXPECT_EQ(after.demand_faults + after.local_faults, before.demand_faults + before.local_faults);
   ASSERT_TRUE(story.all_call(story.ranks, checkpoint(2)));
-  ASSERT_EQ(story.resume(), 2U);
+  ASSERT_EQ(story.resume({story.node_of(0), story.node_of(1)}), 2U);
   EXPECT_EQ(load_at(story, *story.ranks[0], {PageId{2}, 0}), 3U);
   EXPECT_EQ(load_at(story, *story.ranks[0], {PageId{3}, 0}), 40U);
 }
