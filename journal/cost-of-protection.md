@@ -70,6 +70,7 @@ After three restarts of four, the median step stayed at 61 to 74 ms, against 47 
 | A survivor keeps its cues. An invalidation in the beat of a page's first load erased its life, and the cues then pulled it for ever. An import needs the life, and one such page keeps all ranks off the board | On 8 ranks, two nodes each proposed one page 1,540 times with no life, and `board_meetings` stayed at 0 in other runs | The cues go with the life |
 | An owner refused an import while its own store was in the page's queue. A reader asks at just that moment, at every try | 145 of 155 refusals on 8 ranks; on 16, one strip was refused six times in a row | That store is no obstacle |
 
+With both fixes, and reloaded pages opened, 8 ranks on a busy machine were back on the board after five restarts of five. Neither fix has been timed, together or by itself.
 The first guesses were pages whose bytes do not change, and the board's own back-off. Neither showed in a trace.
 
 ## What a checkpoint costs
