@@ -53,14 +53,10 @@ TEST(Spares, OneThatWasMissedIsNoLongerHeededAsASteward) {
   ASSERT_EQ(story.view().steward.node, spare);
   story.fabric().isolate({spare});
   ASSERT_TRUE(story.wait_until([&] { return story.view().steward.node != spare; }, 3s));
-  // It has missed a record, and only it knows that a reset is due.
-  story.lose([&](NodeId from, NodeId /*to*/, const Batch& batch) {
-    return from == spare && carries<msg::Complain>(batch);
-  });
+  // It has missed a record, and so begins a reset, for which its turn is first.
   story.fabric().heal();
   EXPECT_FALSE(story.wait_until([&] { return story.view().steward.node == spare; }, 5s));
   EXPECT_TRUE(story.store(*ranks[0], 7, 100ms));
-  story.lose_nothing();
   EXPECT_TRUE(story.cluster().becomes_whole(keepers[1], 3s));
 }
 
