@@ -30,8 +30,9 @@ To take a page from a rank that may yet lift its protection, the node must punch
 A node tries that once when it starts, and entrusts nothing if the kernel copies.
 
 `spec/direct.pml` holds in 1.6 million states, and fails without any of ten rules. The simulator runs the rank's code as coroutines that stop between system calls, with random imports too.
-Of 6,000 seeds, 436 had imports, 110 revoked one from a rank that was mapping, and 98 a gate from one that was opening. `tests/protocol/mutants/bugs/direct.toml` has fifteen planted bugs.
-Four rules have none. No seed of 2,000 missed that an import bounds the deadline (nor did a story with a paused node), that overlapping imports end together, or that a gate ends with any of its exports. That an import replaces only an entry whose export stands took 1,330 seeds, which is too slow for a test.
+Of 6,000 seeds, 436 had imports, 110 revoked one from a rank that was mapping, and 98 a gate from one that was opening. `tests/protocol/mutants/bugs/direct.toml` has a planted bug for each rule.
+Four need stories: no seed of 2,000 missed that an import bounds the deadline, that overlapping imports end together, or that a gate ends with any of its exports, and that an import replaces only an entry whose export stands took 1,330 seeds.
+The stories of the second and third look at the rights themselves, since other rules keep a stale load from following.
 
 ## Gains
 

@@ -88,6 +88,73 @@ TEST_F(DirectStrips, ARankWhoseNodeIsPausedLoadsNothingPastTheLease) {
   EXPECT_EQ(story.load(reader()), std::nullopt);
 }
 
+// Its node stops before it has found the lease lapsed, so only the deadline keeps the rank from the page.
+TEST_F(DirectStrips, ARankWhoseNodeIsCutOffAndThenPausedLoadsNothingPastTheLease) {
+  store_and_send(20);
+  const NodeId node = reader().machine().id();
+  story.lose([node](NodeId from, NodeId to, const Batch&) { return from == node || to == node; });
+  story.wait(Story::lease * 4 / 5);
+  reader().machine().pause();
+  story.wait(Story::lease / 5);
+  EXPECT_EQ(story.load(reader(), 1ms), std::nullopt);
+}
+
+TEST_F(DirectStrips, AReaderSeesTheNextStoreAfterItsNodesOtherReaderHasGone) {
+  store_and_send(20);
+  ranks[2]->kill();
+  story.wait(20ms);
+  ASSERT_TRUE(story.store(writer(), 21));
+  EXPECT_EQ(story.load(reader()), 21);
+}
+
+TEST_F(DirectStrips, AllReadersOfANodeSeeAStoreThatCameTooSoon) {
+  store_and_send(20);
+  ASSERT_TRUE(story.store(writer(), 21));
+  for (Process* rank : ranks) {
+    for (const Roster::Import& import : rank->roster()->used_imports()) EXPECT_EQ(import.serial.load(), 0U);
+  }
+  EXPECT_EQ(story.load(*ranks[2]), 21);
+  EXPECT_EQ(story.load(reader()), 21);
+}
+
+TEST_F(DirectStrips, ANodeThatAsksToImportAPageOfWhichItHasACopyStillHearsOfTheNextStore) {
+  store_and_send(20);
+  ASSERT_TRUE(story.store(writer(), 21));
+  const NodeId node = reader().machine().id();
+  std::optional<msg::Import> import;
+  bool asked = false;
+  // The request that follows the one for the copy becomes an Import.
+  story.fabric().tap = [&](NodeId, NodeId, const Batch& batch) {
+    for (Message& message : const_cast<Batch&>(batch).numbered) {  // NOLINT(*-const-cast)
+      const auto* const request = std::get_if<msg::Request>(&message);
+      if (request == nullptr || batch.from.node != node || request->subject.page != Story::word.page)
+        continue;
+      if (!import) {
+        import = msg::Import{request->subject,          1, request->from.number, request->serial + 1, 1, {},
+                             reader().roster()->address};
+      } else if (!std::exchange(asked, true)) {
+        message = *import;
+      }
+    }
+    return true;
+  };
+  EXPECT_EQ(story.load(reader()), 21);
+  story.begin(reader().call(call::Sync{}));
+  story.wait(20ms);
+  story.lose_nothing();
+  ASSERT_TRUE(asked);
+  ASSERT_TRUE(story.store(writer(), 22));
+  EXPECT_EQ(story.load(reader()), 22);
+}
+
+TEST_F(DirectStrips, AWriterHasItsPageBackOnceItsReadersHaveGone) {
+  store_and_send(20);
+  ranks[1]->kill();
+  ranks[2]->kill();
+  story.wait(20ms);
+  EXPECT_NE(writer().machine().memory().usable(Story::word.page, Access::write), nullptr);
+}
+
 TEST_F(DirectStrips, APausedReaderDoesNotHoldItsWriterUp) {
   store_and_send(20);
   reader().pause();
