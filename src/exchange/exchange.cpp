@@ -176,8 +176,14 @@ void Exchange::take_back_imports() {
   for (const Imports::Import& import : coherence_.imports().take_ended()) {
     const auto found = members_.find(import.process);
     if (found == members_.end()) continue;
-    rests_.note_end(import);
-    executor_.amend(import.process, found->second.importer.take_back(import, *found->second.learner));
+    Learner& learner = *found->second.learner;
+    executor_.amend(import.process, found->second.importer.take_back(import, learner));
+    if (!rests_.note_end(import)) continue;
+    // A cue that is right every second time can pass all its trials, and keep the right one from being
+    // learnt.
+    for (const PageId page : import.run.pages()) {
+      if (const auto lesson = learner.lesson(page); lesson && !lesson->declared) learner.forget(page);
+    }
   }
 }
 

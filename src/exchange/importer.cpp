@@ -9,6 +9,8 @@ namespace {
 constexpr std::uint64_t paying_uses = 8;
 constexpr std::uint32_t longest_import_rest = 1024;
 constexpr std::size_t most_import_rests = 65536;
+/// Learning a page afresh costs a few faults, so it is done once in so many early ends.
+constexpr int suspect_ends = 3;
 /// Nothing shows that an imported page is still used, so it goes back on trial after so many beats, as the
 /// program grows older. All ranks' do so together.
 constexpr std::uint64_t shortest_term = 32768;
@@ -18,15 +20,18 @@ constexpr std::uint64_t never_expires = UINT64_MAX;
 
 }  // namespace
 
-void ImportRests::note_end(const Imports::Import& import) {
-  if (import.expires_at == never_expires) return;
+bool ImportRests::note_end(const Imports::Import& import) {
+  if (import.expires_at == never_expires) return false;
   if (rests_.size() >= most_import_rests) rests_.clear();
+  bool suspect = false;
   for (const PageId page : import.run.pages()) {
     Rest& rest = rests_[page];
     if (rest.left != 0) continue;
     rest.left = rest.length =
         import.uses >= paying_uses ? rest.length / 2 : std::min(2 * rest.length + 1, longest_import_rest);
+    suspect |= import.uses < paying_uses && std::popcount(rest.length) % suspect_ends == 0;
   }
+  return suspect;
 }
 
 bool ImportRests::rests(PageId page, std::uint64_t beat) {

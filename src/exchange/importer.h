@@ -11,7 +11,8 @@ namespace fdsm {
 /// ranks share this, since one that pulls a page ends the others' imports of it.
 class ImportRests {
  public:
-  void note_end(const Imports::Import& import);
+  /// True if they keep ending early, so that what has been learnt of the pages may be wrong.
+  [[nodiscard]] bool note_end(const Imports::Import& import);
   /// For each fetch of the page that could be an import.
   [[nodiscard]] bool rests(PageId page, std::uint64_t beat);
 

@@ -155,6 +155,24 @@ TEST_F(DirectStrips, AWriterHasItsPageBackOnceItsReadersHaveGone) {
   EXPECT_NE(writer().machine().memory().usable(Story::word.page, Access::write), nullptr);
 }
 
+// The old cue is still right every second time. At the others it brings the page just as that is rewritten.
+TEST_F(DirectStrips, AreImportedAgainOnceTheyAreUsedHalfAsOften) {
+  const auto slow_step = [&](std::uint64_t value) {
+    beat(1);
+    ASSERT_TRUE(story.store(writer(), value));
+    beat(2);
+    beat(1);
+    ASSERT_EQ(story.load(reader()), value);
+    ASSERT_EQ(story.load(*ranks[2]), value);
+    beat(2);
+  };
+  for (std::uint64_t value = 20; value < 300; ++value) slow_step(value);
+  const Counters before = counters();
+  for (std::uint64_t value = 300; value < 310; ++value) slow_step(value);
+  EXPECT_EQ(counters().imports, before.imports);
+  EXPECT_EQ(counters().pages_imported, before.pages_imported + 20);
+}
+
 TEST_F(DirectStrips, APausedReaderDoesNotHoldItsWriterUp) {
   store_and_send(20);
   reader().pause();
