@@ -17,9 +17,12 @@ class Split {
   /// Some node reaches another only through a relay.
   void note_bridge(const Context& context) { bridged_until_ = context.now + leases * context.timing.lease; }
 
-  /// How long after their leases silent nodes keep their rights. A split with no bridge earns nothing.
-  [[nodiscard]] Duration patience(const Context& context) const {
-    return context.now < std::min(silent_until_, bridged_until_) ? leases * context.timing.lease : Duration{};
+  /// How long after its lease a node keeps its rights. A split with no bridge earns nothing, and nor does a
+  /// node that has been renewed since many were last silent.
+  [[nodiscard]] Duration patience(const Context& context, Time renewed_at) const {
+    const Duration span = leases * context.timing.lease;
+    const bool earned = renewed_at + span <= silent_until_;
+    return earned && context.now < std::min(silent_until_, bridged_until_) ? span : Duration{};
   }
 
  private:

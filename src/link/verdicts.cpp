@@ -94,7 +94,8 @@ Duration Links::grace(NodeId node) const {
 
 Duration Links::patience(NodeId node, Time awaited_since) const {
   const Link* link = find(node);
-  return std::max({grace(node), split_.patience(context_),
+  const Time renewed_at = link != nullptr ? link->lease.renewed_at() : Time{};
+  return std::max({grace(node), split_.patience(context_, renewed_at),
                    link != nullptr ? job_patience(*link, awaited_since) : Duration{}});
 }
 

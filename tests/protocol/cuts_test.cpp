@@ -254,6 +254,27 @@ TEST(Cuts, ALargeSplitEndsNoWriterWhenItsBridgeIsThenStarved) {
   EXPECT_EQ(story.cluster().total(&Counters::fences), 0U);
 }
 
+TEST(Cuts, ASplitThatHasHealedAddsNothingToTheNextFailure) {
+  constexpr std::uint16_t hosts = 66;
+  Story story{hosts};
+  const std::vector<NodeId> others = story.bystanders();
+  const std::set<NodeId> group(others.begin(), others.begin() + 6);
+  for (const NodeId node : group) ASSERT_EQ(story.load(story.map(node)), 0U);
+  story.fabric().isolate(group);
+  story.wait(Story::lease);
+  story.fabric().heal();
+
+  const NodeId writer = others[10];
+  const NodeId reader = others[11];
+  const NodeId relay = others[12];
+  story.fabric().isolate({reader});
+  story.fabric().heal_within({reader, relay});
+  ASSERT_EQ(story.read(reader), 0U);
+  ASSERT_TRUE(story.store(story.map(writer), 1));
+  story.destroy(writer);
+  EXPECT_TRUE(story.write(reader, 2));
+}
+
 // Every host has late peers, and so looks for packet loss.
 TEST(Cuts, ASplitCostsEachHostFewDatagrams) {
   static constexpr std::uint64_t hosts = 13;
