@@ -82,6 +82,8 @@ void Debts::make_due_by_page(std::deque<std::uint64_t>& line, Wanted wanted) {
 }
 
 void Debts::call_in(std::uint64_t mark) {
+  // An extent that is being paid in the background may have parcels that still wait for a lull.
+  if (!paid(mark)) saver_.hurry();
   for (auto entry = debts_.upper_bound(called_in_); entry != debts_.end() && entry->first <= mark; ++entry)
     make_due(entry, awaited_);
   called_in_ = std::max(called_in_, mark);
