@@ -28,7 +28,8 @@ SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk
              "rumour-disk", "rumour-memory", "rumour-disk-local", "rumour-disk-tight", "rumour-disk-doubled",
              "rumour-disk-sparse", "rumour-disk-varied", "rumour-disk-unlent", "rumour-disk-unrestored")
 # These run only when named.
-LARGE = ("load-memory-crowd", "load-memory-packed", "stencil-disk-racks", "race-memory-watched")
+LARGE = ("load-memory-crowd", "load-memory-packed", "load-memory-gateways", "stencil-disk-racks",
+         "race-memory-watched")
 # See sabotage.cpp.
 SABOTAGE = ("barrier", "wait", "step", "proof", "unpack", "unmap", "start", "write", "lock", "cache",
             "sum", "refresh", "leftover", "recut", "get", "put", "repeat", "doubt", "load", "join")

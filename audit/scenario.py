@@ -24,7 +24,7 @@ LAYOUTS = {"apart": Layout(7, 1), "local": Layout(1, 7), "crowd": Layout(72, 1, 
            "packed": Layout(1, 72, thinning=8), "racks": Layout(7, 10, ranks=50),
            "six": Layout(7, 1, ranks=6), "tight": Layout(7, 1, memory="1M"), "watched": Layout(40, 1),
            "snug": Layout(7, 1, memory="4M"), "doubled": Layout(7, 1, ranks=11),
-           "sparse": Layout(12, 1, ranks=3)}
+           "sparse": Layout(12, 1, ranks=3), "gateways": Layout(26, 3, thinning=8, singly=True)}
 VARIANTS = ("unlent", "varied", "unrestored")
 # These take five hosts that have no rank, and no disk. Some shards stop while all the ranks' nodes are well.
 LAPSING = {"pause-keepers": "pause-node", "split-keepers": "split", "kill-keepers": "kill-node"}

@@ -12,6 +12,7 @@ class Layout:
     thinning: int = 1  # The mixed load on each node is this many times lighter.
     memory: str | None = None  # Each node's limit.
     lends: bool = True  # Whether a job does.
+    singly: bool = False  # Whether a machine's nodes fail one at a time.
 
     @property
     def nodes(self) -> list[int]:
@@ -20,7 +21,7 @@ class Layout:
     @property
     def unit(self) -> int:
         """How many nodes fail as one host: a machine's, unless the cluster has only that one."""
-        return self.slots if self.machines > 1 else 1
+        return self.slots if self.machines > 1 and not self.singly else 1
 
     def pick(self, chance: random.Random, hosts: int) -> list[int]:
         """The nodes of that many hosts, host by host."""
