@@ -160,6 +160,8 @@ class Scenario:
         if not self.cluster.restores:  # Any loss of a rank ends it.
             possible |= {kind: False for kind in VICTIMS if kind not in FAILING}
         possible |= dict.fromkeys(MOVING, self.cluster.workload == "arrays")
+        if self.layout.singly:
+            possible |= dict.fromkeys(CUTTING, False)
         if self.layout.machines == 1:  # And a job's only launcher restarts every node, or dies with them all.
             possible |= dict.fromkeys([*CUTTING, *SPARING], False)
             possible |= {kind: False for kind in LOSING if self.cluster.is_job and kind not in ENDING}
