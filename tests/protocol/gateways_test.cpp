@@ -49,5 +49,16 @@ TEST_F(Gateway, OneThatStopsIsGoneRoundAndIsUsedAgainOnceItIsBack) {
   EXPECT_EQ(hops, way);
 }
 
+// No batch that it held arrives late, to show that the way works.
+TEST_F(Gateway, OneThatHasCrashedIsTriedAgain) {
+  ASSERT_TRUE(exchange() && exchange());
+  story.host(NodeId{40}).crash();
+  EXPECT_TRUE(exchange() && exchange());
+  story.host(NodeId{40}).start();
+  for (const Time until = story.now() + 3 * Story::lease; story.now() < until; story.wait(100ms))
+    ASSERT_TRUE(exchange());
+  EXPECT_EQ(hops, way);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
