@@ -9,7 +9,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | decision | status |
 | --- | --- |
 | [The starting point](starting-point.md) | current |
-| [Where the protocol departs from the first design](protocol.md) | current |
+| [Where the protocol departs from the first design](protocol.md) | current, but for keeper sets: see [keeper-groups.md](keeper-groups.md) |
 | [When a keeper has caught up](catching-up.md) | current |
 | [Finding the owner after many migrations](forwarding.md) | current |
 | [150 writers on one page](contention.md) | current |
@@ -31,17 +31,16 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Keeping lent pages from a node's other processes](lent-pages-and-the-mapping.md) | current |
 | [Opening the folder of a job that lent under formats 3 and 4](folders-of-jobs-that-lent.md) | current |
 | [Lending](lending.md) | replaced by [lending-without-marks.md](lending-without-marks.md), but for its debts |
-| [Plans move ordinary copies, in groups](pulls.md) | current |
+| [Plans move ordinary copies, in groups](pulls.md) | current, but for steady strips: see [direct-strips.md](direct-strips.md) |
 | [Ranks pass steady strips themselves](direct-strips.md) | current |
 | [A lean exchange](exchange.md) | replaced by [pulls.md](pulls.md) and [learning-plans.md](learning-plans.md), but for unmapping and scheduling |
 | [The ocean's halo exchange](halo-exchange.md) | replaced by [exchange.md](exchange.md) |
 | [Ranks in step, between machines](lock-step.md) | current |
-| [Meetings, sums and the barrier's shape](collectives.md) | current |
 | [Learning plans](learning-plans.md) | current |
 | [Guesses that do no harm](harmless-guesses.md) | current |
 | [Meetings, sums and the barrier's shape](collectives.md) | current, but for the shape: see [meeting-rounds.md](meeting-rounds.md) |
 | [Meetings in rounds, whose shape is found by trial](meeting-rounds.md) | current |
-| [Ranks of one machine meet on a board](board.md) | current |
+| [Ranks of one machine meet on a board](board.md) | current, but for the ocean: see [direct-strips.md](direct-strips.md), and for several machines: see [rank-sockets.md](rank-sockets.md) |
 | [Ranks meet and pass strips on sockets of their own](rank-sockets.md) | current |
 | [Programs as people write them](prefetch.md) | current |
 | [Runs of pages, by the shortest ways](runs-of-pages.md) | current |
@@ -65,7 +64,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Keeping the disks busy](early-saves.md) | current |
 | [The cost of a moved page and of a saved page](bulk-path.md) | current |
 | [The ocean on one disk](one-disk.md) | current |
-| [A copy on the writer's machine](seating.md) | current |
+| [A copy on the writer's machine](seating.md) | current, but for the other four seats: see [keeper-groups.md](keeper-groups.md) |
 | [Fixed groups of keepers](keeper-groups.md) | current |
 | [A process gets no lock while its checkpoint is under way](lock-waits-for-own-checkpoint.md) | current |
 | [A checkpoint first flushes the process's output](flushing.md) | current |
@@ -74,15 +73,14 @@ Why the design is as it is: each decision's problem, the options with their figu
 
 | decision | status |
 | --- | --- |
-| [Growing the cluster](scale.md) | current |
-| [Lending at 400 hosts](four-hundred.md) | current, but for marks: see [lending-without-marks.md](lending-without-marks.md) |
-| [The transport and the wire format](transport.md) | current |
-| [TLS records outside OpenSSL, and back in](tls-records.md) | current |
+| [Growing the cluster](scale.md) | current, but for readers' registrations and heartbeats: see [lists.md](lists.md) |
+| [Lending at 400 hosts](four-hundred.md) | current, but for marks: see [lending-without-marks.md](lending-without-marks.md), and for registration: see [lists.md](lists.md) |
+| [The transport and the wire format](transport.md) | current, but for TLS records: see [tls-records.md](tls-records.md) |
+| [TLS makes the handshake, and no records](tls-records.md) | current |
 | [Shared memory between the nodes of one machine](rings.md) | current |
 | [Couriers](couriers.md) | current |
 | [One connection between two machines](gateways.md) | current |
 | [One rule for routes, and the late answers](routes.md) | current |
-| [Overload](overload.md) | current |
 | [Readers of many shards go by their keepers' lists](lists.md) | current |
 | [A restore skips the shards that nobody has written](skipped-restores.md) | current |
 | [Resetting shards that everyone uses](crowd-resets.md) | current |
@@ -93,7 +91,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 
 | decision | status |
 | --- | --- |
-| [Jobs without a manager](jobs.md) | current, but for how ranks end and the record changes: see [verdicts.md](verdicts.md) and [job-record-state-machine.md](job-record-state-machine.md) |
+| [Jobs without a manager](jobs.md) | current, but for how ranks end and the record changes: see [verdicts.md](verdicts.md) and [job-record-state-machine.md](job-record-state-machine.md), and for hosts that return: see [stragglers.md](stragglers.md) |
 | [The job record as a state machine](job-record-state-machine.md) | current |
 | [Success needs a record from every process](verdicts.md) | current |
 | [A stopped job goes on only when asked](continue-only-when-asked.md) | current |
@@ -106,6 +104,9 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [A lost host: where its ranks go, and how soon they run](lost-host.md) | current |
 | [Each move draws a number, which greetings must share](each-move-draws-a-number.md) | current |
 | [Where a run's time goes](time-split.md) | current |
+| [A clean stop](clean-stop.md) | current |
+| [Stragglers, drains and a view of the job](stragglers.md) | current |
+| [An archive of checkpoints](archive.md) | current |
 
 ## The library
 
@@ -119,6 +120,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [One family, one account, one node](one-family-one-node.md) | current |
 | [`fork` returns with the block mapped](fork-maps-the-block.md) | current |
 | [Fortran calls that store take `class(*)`, and refuse components](fortran-arguments-are-never-copied.md) | current |
+| [Variables and files outside the block](private-state.md) | current |
 
 ## Arrays and dumps
 
@@ -128,10 +130,6 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Where a tiled array's cells lie](tiles.md) | current |
 | [A process releases its views before an array is cut anew](views-are-released-before-a-recut.md) | current |
 | [A dump is one moment](dump-is-one-moment.md) | current |
-| [A clean stop](clean-stop.md) | current |
-| [Stragglers, drains and a view of the job](stragglers.md) | current |
-| [An archive of checkpoints](archive.md) | current |
-| [Variables and files outside the block](private-state.md) | current |
 
 ## Testing
 

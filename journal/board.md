@@ -1,6 +1,6 @@
 # Ranks of one machine meet on a board
 
-Status: current.
+Status: current, but for the ocean: see [direct-strips.md](direct-strips.md), and for several machines: see [rank-sockets.md](rank-sockets.md).
 
 ## The problem
 
@@ -45,4 +45,4 @@ Medians in µs, single runs on a machine whose other cores were busy.
 
 On 8 ranks a sum took a mean of 1.3 µs from Fortran. From Python it took 36 and a barrier 12, although all but nine of 60,000 were on the board, so that time is the binding's. A sum of 1 MB took 4.8 ms, against 4.9 before.
 
-The ocean gained nothing until [ranks passed its strips too](direct-strips.md). Nor does the first sum after an exchange, a call with more than 2 KB, or a job on several machines.
+The ocean gained nothing until [ranks passed its strips too](direct-strips.md). The board does not help the first sum after an exchange, a call with more than 2 KB, or a job on several machines.

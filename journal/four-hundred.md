@@ -1,6 +1,6 @@
 # Lending at 400 hosts
 
-Status: current, but for marks: see [lending-without-marks.md](lending-without-marks.md).
+Status: current, but for marks: see [lending-without-marks.md](lending-without-marks.md), and for registration: see [lists.md](lists.md).
 
 100 virtual machines of 4 cores, four nodes each, joined by tunnels that use those cores. Single runs, back to back. Compare only within a table.
 

@@ -1,6 +1,6 @@
 # Jobs without a manager
 
-Status: current, but for how ranks end and the record changes: see [verdicts.md](verdicts.md) and [job-record-state-machine.md](job-record-state-machine.md).
+Status: current, but for how ranks end and the record changes: see [verdicts.md](verdicts.md) and [job-record-state-machine.md](job-record-state-machine.md), and for hosts that return: see [stragglers.md](stragglers.md).
 
 Figures were measured on one 32-core machine that was busy with other work (load 40 to 130), once each unless a
 count is given. Hosts were loopback addresses. Options without figures were judged by counting messages, not built.

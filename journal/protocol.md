@@ -1,6 +1,6 @@
 # Where the protocol departs from the first design
 
-Status: current.
+Status: current, but for keeper sets: see [keeper-groups.md](keeper-groups.md).
 
 These were argued before any code ran, and then checked by the simulator ([simulator.md](simulator.md)). None was
 built both ways, so none has a pair of numbers.

@@ -1,6 +1,6 @@
 # Plans move ordinary copies, in groups
 
-Status: current.
+Status: current, but for steady strips: see [direct-strips.md](direct-strips.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Growing the cluster
 
-Status: current.
+Status: current, but for readers' registrations and heartbeats: see [lists.md](lists.md).
 
 **The problem.** What a node sends, holds and scans should follow its own work, not the size of the cluster. Between small machines a lone
 packet costs 0.25 ms of processor time at each end (the founders' figure), so packets count most. The other figures were measured, in the

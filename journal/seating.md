@@ -1,6 +1,6 @@
 # A copy on the writer's machine
 
-Status: current. The other four seats now [follow the writer](keeper-groups.md).
+Status: current, but for the other four seats: see [keeper-groups.md](keeper-groups.md).
 
 **The problem.** Between machines a checkpoint is bound by the bytes that leave each one. The protected twin keeps one copy on its own disk and sends two. fdsm sent three,
 unless the writer's machine happened to hold one of the shard's five seats.

@@ -1,6 +1,6 @@
-# TLS records outside OpenSSL, and back in
+# TLS makes the handshake, and no records
 
-Status: current.
+Status: current. The last section has today's design.
 
 **The problem.** In a profile of tidewater at 64 nodes, OpenSSL took 13.5% of all processor time, and under half of that was the cipher. The rest was its
 work for each record: parameters looked up by name, buffers allocated and freed, two copies. A node that shares its core runs all that from cold

@@ -1,6 +1,6 @@
 # The transport and the wire format
 
-Status: current.
+Status: current, but for TLS records: see [tls-records.md](tls-records.md).
 
 **The problem.** Up to 1,000 nodes talk all to all, with authentication always on. Most batches are small and someone waits for each, so
 system calls and packets cost more than bytes. A healed partition must be noticed well inside the 2 s bound, and no peer may hold up the
