@@ -78,8 +78,8 @@ void Direct::leave() {
   if (!lanes_) return;
   if (given_) pump();
   stirs_ = link_.channel().stirs;
-  const Duration patience =
-      patience_for_strips + patience_for_each_page * static_cast<int>(executor_.pages_due());
+  const Duration patience = lanes_->patience(patience_for_strips) +
+                            patience_for_each_page * static_cast<int>(executor_.pages_due());
   if (!pump_until(patience, [&] { return executor_.pages_due() == 0 && !lanes_->sending(); }))
     executor_.go_on();
 }
@@ -113,8 +113,8 @@ bool Direct::wait(call::Wait wait) {
     return reached || !is_written_here();
   };
   if (!settled()) {
-    const bool can_spare = Caller{link_, {}}.can_spare(patience_for_a_word);
-    std::ignore = pump_until(can_spare ? patience_for_a_word : lane_nap, settled);
+    const Duration patience = lanes_->patience(patience_for_a_word);
+    std::ignore = pump_until(Caller{link_, {}}.can_spare(patience) ? patience : lane_nap, settled);
   }
   if (reached) leave();
   return reached;

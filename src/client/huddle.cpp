@@ -120,7 +120,7 @@ Board::Verdict Huddle::wait(Board::Number number, const Purpose& purpose, const 
       return verdict;
     }
     if (lull(waited, board_poll)) continue;
-    if (waited < board_patience && Caller{link_, {}}.can_spare(board_patience)) {
+    if (waited < lanes_.patience(board_patience) && Caller{link_, {}}.can_spare(board_patience)) {
       nap(number, purpose);
     } else {
       pass_.waited_in_vain();

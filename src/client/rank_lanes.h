@@ -22,6 +22,11 @@ class RankLanes final : public Lanes {
   /// Until then, flush() lets nothing go by a socket.
   void hold_packets() { holds_packets_ = true; }
   void release_packets();
+  /// How long to wait for another rank, if that is `nearby` on one machine. Delays add up from rank to rank,
+  /// and giving up costs round trips too. See journal/runs/hundred-nodes.md.
+  [[nodiscard]] Duration patience(Duration nearby) const {
+    return nearby + 64 * link_.channel().roster.distance.load();
+  }
 
   void send(const LaneAddress& to, const LaneNote& note);
   /// As receive(), which gets the other records later.

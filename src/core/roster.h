@@ -78,6 +78,8 @@ struct Roster {
     call::Wait wait;  ///< Of a barrier, only the site.
   };
 
+  static constexpr Duration farthest = std::chrono::milliseconds{4};
+
   // Written by the node.
   std::atomic<std::uint64_t> edition;  ///< Rises after each change of the imports or exports.
   std::atomic<std::size_t> imports_used;
@@ -88,6 +90,7 @@ struct Roster {
   std::atomic<bool> learning;     ///< It wants meetings on the board logged.
   std::atomic<bool> needs_round;  ///< It has work to do at the next beat, if that is of this kind.
   std::atomic<bool> needs_barrier;
+  std::atomic<Duration> distance;  ///< Context::distance, up to `farthest`. Waits on lanes grow with it.
   std::atomic<std::uint64_t> log_read;
   /// By a hash of a site: for how many more beats there it wants to be called. The rank counts them down.
   std::array<std::atomic<std::uint8_t>, 509> calls_wanted;

@@ -194,8 +194,8 @@ bool Exchange::catch_up() {
     Roster* const roster =
         member.rank && context_.settings.tuning.direct ? context_.ports.memory.roster(process) : nullptr;
     if (roster == nullptr) continue;
-    const auto say = [](std::atomic<bool>& flag, bool value) {
-      if (flag != value) flag = value;
+    const auto say = []<class T>(std::atomic<T>& word, T value) {
+      if (word.load() != value) word = value;
     };
     const auto needs = [&](bool barrier) {
       return executor_.awaits_beat(process, barrier) || coherence_.pusher().awaits_beat(barrier);
@@ -204,6 +204,7 @@ bool Exchange::catch_up() {
     say(roster->learning, member.learner->exchanges());
     say(roster->needs_round, needs(false) || !awaited_here_.empty());
     say(roster->needs_barrier, needs(true));
+    say(roster->distance, std::min(context_.distance(), Roster::farthest));
     const std::uint64_t taken = roster->pages_taken;
     context_.counters.pages_imported += taken - std::exchange(member.pages_taken, taken);
     const std::uint64_t unread = roster->log_written - roster->log_read;
