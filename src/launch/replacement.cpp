@@ -92,7 +92,11 @@ Result<> Replacement::set_aside(const std::vector<fs::path>& paths) const {
   bool first = true;
   for (std::error_code ignored; const fs::path& path : paths) {
     if (!fs::exists(fs::symlink_status(path, ignored))) continue;
-    if (std::exchange(first, false) && path != folder_.description()) fs::remove_all(aside, ignored);
+    if (std::exchange(first, false) && path != folder_.description() && fs::exists(aside, ignored)) {
+      std::string earlier = aside.string() + "-XXXXXX";
+      if (::mkdtemp(earlier.data()) == nullptr || ::rename(aside.c_str(), earlier.c_str()) != 0)
+        return fail_errno("cannot move " + aside.string() + " aside");
+    }
     FDSM_TRY(make_private_folder(aside));
     if (::rename(path.c_str(), (aside / path.filename()).c_str()) != 0 || !sync_name(path))
       return fail_errno("cannot move " + path.string() + " aside");

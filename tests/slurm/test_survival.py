@@ -89,10 +89,15 @@ class Replacement(StepperTest):
         self.start_rig(8)
         jobs = []
         for hosts, newcomer in ("1-5", "n1"), ("2,4-7", "n6"), ("1,3-6", "n3"):
+            if newcomer == "n3":
+                earlier = self.folder / "n3/disk/run/left-behind"
+                earlier.mkdir()
+                (earlier / "kept").touch()
             jobs.append(self.start(f"-N5 -w 'n[{hosts}]'", ON_DISKS))
             self.await_health(newcomer)
             self.cancel(jobs[-1])
         self.assertTrue((self.folder / "n3/disk/run/left-behind/node-2/data").exists())
+        self.assertEqual(len(list(self.folder.glob("n3/disk/run/left-behind-*/kept"))), 1)
 
         too_few = self.submit(f"sbatch -N5 -w 'n[1-3,7,8]' survive.sbatch --size 16M {ON_DISKS} 5 {STEPPER}")
         self.assertEqual((too_few.end(), "begins at" in too_few.log), ("FAILED", False))
