@@ -94,16 +94,23 @@ TEST(Restart, SurvivorThatHasOnlyReadTheJobRecordStillOwnsItsPagesBesideIt) {
 TEST(Restart, BytesOfAnEarlierCheckpointDoNotPassForTheLast) {
   // Reading the job record would settle what the node has kept of the first shard.
   constexpr Address far{PageId{20}, 0};
-  JobStory story{14, Settings{}.resident_limit, 2};
-  ASSERT_EQ(story.resume(), 0U);
-  const std::vector<NodeId> hosts = story.bystanders();
-  ASSERT_TRUE(story.store_at(*story.ranks[0], far, 1));
-  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
-  ASSERT_EQ(story.resume({hosts[1], hosts[2]}), 1U);
-  ASSERT_TRUE(story.store_at(*story.ranks[0], far, 2));
-  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(2)));
-  ASSERT_EQ(story.resume({hosts[0], hosts[2]}), 2U);
-  EXPECT_EQ(load_at(story, *story.ranks[0], far), 2U);
+  // A node that has the last bytes may ask first, and the page is then refused for being taken.
+  for (const bool last_bytes_survive : {true, false}) {
+    JobStory story{14, Settings{}.resident_limit, 2};
+    ASSERT_EQ(story.resume(), 0U);
+    const std::vector<NodeId> hosts = story.bystanders();
+    ASSERT_TRUE(story.store_at(*story.ranks[0], far, 1));
+    ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+    ASSERT_EQ(story.resume({hosts[1], hosts[2]}), 1U);
+    ASSERT_TRUE(story.store_at(*story.ranks[0], far, 2));
+    ASSERT_TRUE(story.all_call(story.ranks, checkpoint(2)));
+    if (!last_bytes_survive) {
+      story.host(hosts[1]).crash();
+      story.host(hosts[1]).start();
+    }
+    ASSERT_EQ(story.resume({hosts[0], hosts[2]}), 2U);
+    EXPECT_EQ(load_at(story, *story.ranks[0], far), 2U);
+  }
 }
 
 TEST(Restart, CheckpointThatWasOnlyStartedDoesNotPassForTheLast) {
