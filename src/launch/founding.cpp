@@ -235,7 +235,9 @@ class Founding {
     if (!same_plan(report.cluster, config_.id) || std::ranges::count(others_, host) == 0) {
       return rule(*guest, {Ruling::Kind::other_settings});
     }
-    if (report.origin.contradicts(origin_)) return rule(*guest, {Ruling::Kind::other_origin});
+    // Before it takes the place of that host's report for this command.
+    if (report.origin.contradicts(origin_) || (one_path_ && report.origin.folder != origin_.folder))
+      return rule(*guest, {Ruling::Kind::other_origin});
     reported_[host] = guest;
     turn_away_other_folders();
     guest->socket.async_wait(tcp::socket::wait_read, [this, guest, host](error_code) {

@@ -112,7 +112,9 @@ Result<Sighting> running_cluster(const Site& site, const ClusterKey& key) {
     return doubt.empty() ? Sighting{id} : Sighting{.doubt = std::move(doubt)};
   }
   if (poll->refusal.empty()) return Sighting{};
-  return fail(poll->refusal + "; use the command and key that formatted it, or choose another --port");
+  return fail(poll->refusal +
+              "; use the command and key that formatted it, with --slots for as many nodes as each host has, "
+              "or choose another --port");
 }
 
 Result<> check_not_left_over(const ClusterFolder& folder, const ClusterConfig& config, NodeId self,

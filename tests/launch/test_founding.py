@@ -88,8 +88,10 @@ class Founding(HostsTest):
             return [self.enterContext(Background(*command(job, host))) for host in hosts]
 
         first = start(1, range(3))
-        for status, output in [host.finish() for host in start(2, [3, 4])]:
-            self.assertEqual((status, "formatting a cluster for another" in output), (1, True), output)
+        for late in [3, 4], [1, 2]:
+            for status, output in [host.finish() for host in start(2, late)]:
+                self.assertEqual((status, "formatting a cluster for another" in output), (1, True), output)
+        self.assert_fails(1, "choose another --port", *command(2, 0))
         for hosts in lambda: first + start(1, [3, 4]), lambda: start(2, range(5)):
             ends = [host.finish() for host in hosts()]
             self.assertEqual([status for status, _ in ends], [0] * 5, ends)
