@@ -19,12 +19,15 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t usual_batch_size = std::uint64_t{64} << 30;
 constexpr Duration usual_stop_before = 5min;
 
-/// A path that has the member's index in it already is left as it is.
+/// A path whose last number is the member's index is left as it is, so only one member can keep
+/// "/disk1/run2". Scripts that set FDSM_DIR for each member may have put the index anywhere in it.
 std::string for_member(std::string path, const std::string& index) {
   static const std::regex number{"[1-9][0-9]*|0(?![0-9])"};
-  const std::sregex_token_iterator none;
-  if (path.empty() || index.empty() || std::find({path.cbegin(), path.cend(), number}, none, index) != none)
-    return path;
+  std::vector<std::string> numbers(std::sregex_token_iterator{path.cbegin(), path.cend(), number},
+                                   std::sregex_token_iterator{});
+  if (!numbers.empty() && path != environment_variable("FDSM_DIR"))
+    numbers.erase(numbers.begin(), numbers.end() - 1);
+  if (path.empty() || index.empty() || std::ranges::count(numbers, index) != 0) return path;
   return plain_path(path).string() + "-" + index;
 }
 

@@ -130,6 +130,11 @@ class Slurm(SlurmTest):
             members = (self.submit_script(7 + i, *options, SLURM_ARRAY_TASK_ID="121"[i]) for i in range(3))
             self.assertEqual([self.first_step(member) != 0 for member in members], goes_on)
 
+    def test_members_do_not_share_a_folder_whose_path_has_both_their_numbers(self) -> None:
+        for i in 1, 2:
+            member = self.submit_script(7 + i, "--dir", "disk1-run2", "--resume", SLURM_ARRAY_TASK_ID=str(i))
+            self.assertEqual(self.first_step(member), 0)
+
     def test_the_script_does_not_continue_with_another_environment_unasked(self) -> None:
         self.first_step(self.submit_script(7, MEMBER="1", SSH_CLIENT="one login"))
         self.assertNotEqual(self.first_step(self.submit_script(8, MEMBER="1", SSH_CLIENT="another")), 0)
