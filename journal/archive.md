@@ -54,5 +54,8 @@ With an archive and no copy due it made 49,200, where single runs of either kind
 ## Wrong guesses
 
 - That a cluster with lost shards cannot refuse a job. The record's shard may serve, and it refused another rank count before the loss showed. So an archive with a copy lifts that refusal for folders too.
+- That a higher step is a later one. A second phase may count from zero again, and its checkpoint was erased for the first phase's copy. The record now makes up for steps that do not rise. A count of checkpoints would not do, as `fdsm_step` takes them by time.
+- That a folder which may not be erased can go on as it is. It repeated work that the archive had, and pruned those copies. Now a folder that is behind is loaded or refused.
+- That a cluster's id names one writer. Copies of a one-host folder wrote to one archive in turns, and one loaded the other's work.
 - That keepers report every lost disk. Blank hosts start no node while fewer than half of the hosts run, so three wiped hosts of five look only silent. They leave a note.
 - That a loader's block could simply be called its checkpoint. The search of the record's states objected, and the launcher now puts the checkpoint back, as for any `--continue`.

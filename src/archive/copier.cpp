@@ -22,7 +22,8 @@ Result<> check_not_overtaken(const Path& archive, const job::JobRecord& record) 
   auto copies = copies_in(archive);
   FDSM_TRY(copies);
   for (Copy& copy : *copies) {
-    if (copy.open() && (copy.manifest.lineage != record.lineage || copy.step > record.step))
+    if (copy.open() &&
+        (copy.manifest.lineage != record.lineage || copy.manifest.distance() > record.distance()))
       return fail(Error{archive.string() + " holds the copies of another job", EBUSY});
   }
   return {};
@@ -283,7 +284,8 @@ class Copier::Try {
         .origin = record_.origin,
         .batch_job = record_.erasures.batch_job,
         .cluster = record_.cluster,
-        .checkpoint = record_.checkpoint};
+        .checkpoint = record_.checkpoint,
+        .steps_before = record_.steps_before};
     const auto bytes = on_disk([claim = copier_.claim_, draft = draft_, parts = task_.parts(),
                                 catalogue = write_catalogue(arrays_), manifest]() mutable {
       return seal_draft(draft, parts, catalogue, manifest)

@@ -14,7 +14,8 @@ namespace fdsm::archive {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seal, bytes, checksum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobName, command_digest, program_digest, surroundings, restores)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, step, time, block_bytes, used_bytes, command, job, ranks,
-                                   lineage, origin, batch_job, cluster, checkpoint, arrays, parts)
+                                   lineage, origin, batch_job, cluster, checkpoint, steps_before, arrays,
+                                   parts)
 // NOLINTEND(misc-use-internal-linkage)
 
 namespace {

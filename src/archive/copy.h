@@ -23,16 +23,18 @@ struct Manifest {
   std::uint64_t used_bytes = 0;  ///< To the end of the last array or stored page.
   std::string command;
   JobName job;
-  std::uint32_t ranks = 0;  ///< These six are as in the job record too.
+  std::uint32_t ranks = 0;  ///< These seven are as in the job record too.
   std::uint64_t lineage = 0;
   std::uint64_t origin = 0;
   std::uint64_t batch_job = 0;
   std::uint64_t cluster = 0;
   std::uint32_t checkpoint = 0;
+  std::uint64_t steps_before = 0;
   Seal arrays;
   std::vector<Seal> parts;
 
   [[nodiscard]] std::uint64_t stored_bytes() const;
+  [[nodiscard]] std::uint64_t distance() const { return steps_before + step; }
 };
 
 struct Copy {

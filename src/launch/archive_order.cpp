@@ -31,11 +31,27 @@ bool is_requeue_of(const Copy& copy, const Order& order) {
   return order.batch_job.requeues != 0 && order.batch_job.id == copy.manifest.batch_job;
 }
 
-/// The job has gone on elsewhere, or the folder is from a backup. Nobody else has written here since.
+/// The work has gone on elsewhere, or the folder is from a backup.
+bool is_from_elsewhere(const Copy& copy, const job::JobRecord& record) {
+  return record.cluster != copy.manifest.cluster || record.checkpoint < copy.manifest.checkpoint;
+}
+
 bool is_behind(const job::JobRecord& record, const Copy& copy) {
+  return is_from_elsewhere(copy, record) && record.distance() < copy.manifest.distance();
+}
+
+/// Another job has carried on from an earlier checkpoint than the folder's.
+bool has_forked(const job::JobRecord& record, const Copy& copy) {
+  const archive::JobName& job = copy.manifest.job;
+  return copy.number > record.copy_seen && is_from_elsewhere(copy, record) && !is_behind(record, copy) &&
+         (job.command_digest != record.last_job.command_digest ||
+          job.program_digest != record.last_job.program_digest);
+}
+
+/// It has no finished job's result, and nobody else has written here since.
+bool holds_only_a_checkpoint(const job::JobRecord& record) {
   return (record.starts_from_checkpoint() || record.contents == job::Contents::at_checkpoint) &&
-         !record.loading() && record.step < copy.step &&
-         (record.cluster != copy.manifest.cluster || record.checkpoint < copy.manifest.checkpoint);
+         !record.loading();
 }
 
 Result<const Copy*> if_it_fits(const Copy& copy, const Order& order) {
@@ -45,18 +61,23 @@ Result<const Copy*> if_it_fits(const Copy& copy, const Order& order) {
 }
 
 Result<const Copy*> choose_beside(const Copy& newest, const job::JobRecord& record, const Order& order) {
-  const bool stranger = holds_work(record)
-                            ? record.lineage != newest.manifest.lineage || erases(record, order)
-                            : order.fresh && !is_requeue_of(newest, order);
+  const bool stranger = holds_work(record) ? record.lineage != newest.manifest.lineage ||
+                                                 erases(record, order) || has_forked(record, newest)
+                                           : order.fresh && !is_requeue_of(newest, order);
   if (stranger || (order.archive.from && newest.manifest.origin != origin_of(order.archive))) {
     return fail(
         fmt::format("the archive {} holds another job's copies, up to step {} of `{}`. Give this job an "
                     "archive of its own",
                     order.archive.folder, newest.step, newest.manifest.command));
   }
-  const Result<> allowed = check_may_load(newest, order);
-  if (holds_work(record) && (!allowed || order.accept_loss || !is_behind(record, newest))) return nullptr;
-  return allowed.and_then([&] { return if_it_fits(newest, order); });
+  if (holds_work(record) && !is_behind(record, newest)) return nullptr;
+  if (holds_work(record) && (order.accept_loss || !holds_only_a_checkpoint(record))) {
+    return fail(fmt::format(
+        "the archive {} has gone on to step {} of `{}`. This folder is at step {}, and may hold "
+        "results that are in no copy. To go on from the archive, give another --dir, or remove this one",
+        order.archive.folder, newest.step, newest.manifest.command, record.step));
+  }
+  return check_may_load(newest, order).and_then([&] { return if_it_fits(newest, order); });
 }
 
 }  // namespace
@@ -69,8 +90,9 @@ ArchiveFindings look_into(const ArchiveOptions& options, std::uint64_t verify_af
   const auto copies = archive::copies_in(options.folder);
   if (!copies) found.doubt = copies.error().message;
   for (Copy copy : copies.value_or(std::vector<Copy>{})) {
-    const Result<> whole =
-        copy.step > verify_after ? copy.verify([&](std::uint64_t) { progress(); }) : copy.inspect();
+    Result<> whole = copy.inspect();
+    if (whole && copy.manifest.distance() > verify_after)
+      whole = copy.verify([&](std::uint64_t) { progress(); });
     if (whole) return found.newest = std::move(copy), found;
     found.damage.push_back(copy.describe(whole.error()));
     found.doubt = fmt::format("no copy in the archive {} can be loaded", options.folder);

@@ -25,7 +25,7 @@ struct ArchiveFindings {
   std::vector<std::string> damage;
 };
 
-/// Reads every byte of a copy before it trusts it, if that is of a step after `verify_after`. It may hang.
+/// Reads every byte of a copy before it trusts it, if its distance is over `verify_after`. It may hang.
 [[nodiscard]] ArchiveFindings look_into(
     const ArchiveOptions& options, std::uint64_t verify_after = UINT64_MAX,
     const std::function<void()>& progress = [] {});

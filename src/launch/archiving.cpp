@@ -1,5 +1,7 @@
 #include "launch/archiving.h"
 
+#include <random>
+
 #include "launch/link.h"
 #include "launch/story.h"
 #include "record/placement.h"
@@ -24,7 +26,9 @@ ArchiveFindings first_look(const ArchiveOptions& options, bool needed, Duration 
 
 archive::Writer Archiving::writer() const {
   const Site& site = supervisor_.site();
-  return {site.config.id ^ site.config.move,
+  // A cluster on one host has one launcher at a time. Another with the same id runs on a copy of its folder.
+  static const std::uint32_t this_launcher = std::random_device{}();
+  return {site.config.id ^ (working_hosts(site.config).size() == 1 ? this_launcher : site.config.move),
           printable(fmt::format("{} on {}", site.folder.root.string(), site.address()))};
 }
 
@@ -35,7 +39,7 @@ bool Archiving::prepare(const job::JobRecord& record) {
         std::make_shared<std::atomic<Time>>(boot_time() + archive::Claim::time_to_watch + time_to_look);
     // A checkpoint is erased only for a copy that is known to be whole.
     const std::uint64_t verify_after =
-        record.starts_from_checkpoint() || record.contents == job::Contents::at_checkpoint ? record.step
+        record.starts_from_checkpoint() || record.contents == job::Contents::at_checkpoint ? record.distance()
                                                                                            : UINT64_MAX;
     claiming_ = archive::run_aside([options = order_.archive, writer = writer(), due = claim_due_,
                                     verify_after = record.filling == 0 ? verify_after : UINT64_MAX] {

@@ -315,7 +315,9 @@ job::Event job_start(const JobRecord& record, const Order& order, bool erasure_r
   note_erasures(event, record, order, erasure_repeats);
   std::random_device random;
   event.lineage = std::uniform_int_distribution<std::uint64_t>{1}(random);
+  if (order.archived.newest) event.copy_seen = order.archived.newest->number;
   if (copy == nullptr) return event;
+  event.steps_before = copy->manifest.steps_before;
   event.start = order.blank ? Start::blank : Start::erase;
   event.filling = copy->number;
   event.branches = !order.archived.newest;

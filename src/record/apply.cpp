@@ -63,6 +63,8 @@ void order_rewind(JobRecord& record) {
 void note_checkpoint(JobRecord& record, std::uint64_t step, bool lent) {
   record.checkpoint += lent ? 1 : numbers_unless_lent;
   record.changes_at_checkpoint = record.block.changes;
+  if (record.has_checkpoint && record.filling == 0 && step <= record.step)
+    record.steps_before += record.step - step + 1;
   record.step = step;
   record.has_checkpoint = true;
   record.stalls = 0;
@@ -245,6 +247,8 @@ Verdict on(JobRecord& record, const BeginJob& event) {
   }
   record.filling = anew ? event.filling : 0;
   record.branches = event.branches;
+  if (anew) record.steps_before = event.steps_before;
+  if (anew || event.copy_seen != 0) record.copy_seen = event.copy_seen;
   const bool goes_on = event.same_job && !anew;
   if (!goes_on) record.restores = false;
   if (goes_on && !record.last_job.finished) {

@@ -30,7 +30,7 @@ void for_each_field(Record& r, Visit&& visit) {
   all(r.block.changes, r.block.now, r.block.tries, r.contents, r.has_checkpoint, r.step,
       r.changes_at_checkpoint, r.rewinding, r.load.target, r.load.names_before, r.load.names);
   all(r.unattached, r.cadence.max_lost, r.cadence.cost, r.cadence.uptime, r.cadence.between_failures);
-  all(r.stop, r.lineage, r.origin, r.filling, r.branches, r.at_start, r.move);
+  all(r.stop, r.lineage, r.origin, r.filling, r.branches, r.at_start, r.move, r.copy_seen, r.steps_before);
 }
 
 /// A bit a node, without the zero bytes at the end.

@@ -53,6 +53,8 @@ struct BeginJob {
   std::uint64_t origin = 0;
   std::uint32_t filling = 0;  ///< Only with an erasure.
   bool branches = false;
+  std::uint64_t steps_before = 0;  ///< Of that copy.
+  std::uint32_t copy_seen = 0;
 };
 
 /// Every shard has run the rewind_due() of the record that had these numbers.

@@ -184,13 +184,16 @@ struct JobRecord {
   std::uint64_t origin = 0;  ///< A digest of the --from with which it began, or zero.
   /// The number of the archive's copy that has yet to be loaded, or zero. Attempts run the loader until then.
   std::uint32_t filling = 0;
-  bool branches = false;  ///< That copy is the one of --from.
+  bool branches = false;        ///< That copy is the one of --from.
+  std::uint32_t copy_seen = 0;  ///< The number of the archive's newest when a job last began beside it.
 
   // The block.
   BlockState block;
   Contents contents = Contents::whole;
   bool has_checkpoint = false;
   std::uint64_t step = 0;  ///< Of the last checkpoint.
+  /// Makes up for each time that the lineage's steps have not risen, since programs number them as they like.
+  std::uint64_t steps_before = 0;
   bool at_start =
       false;  ///< That is the block as the job found it: a first restore or a loader has taken it.
   std::uint32_t changes_at_checkpoint = 0;  ///< Of `block`.
@@ -200,6 +203,8 @@ struct JobRecord {
   [[nodiscard]] bool active() const { return state == State::starting || state == State::running; }
   [[nodiscard]] bool runs(std::uint32_t which) const { return state == State::running && attempt == which; }
   [[nodiscard]] bool stopped() const { return state == State::failed && stop == Stop::saved; }
+  /// Rises with each checkpoint of a lineage, on whichever cluster.
+  [[nodiscard]] std::uint64_t distance() const { return steps_before + step; }
   [[nodiscard]] bool held() const { return block.now == Block::held; }
   [[nodiscard]] bool erasing() const { return block.now == Block::erasing; }
   [[nodiscard]] bool loading() const { return block.now == Block::loading; }

@@ -196,6 +196,18 @@ class Strangers(ArchiveTest):
         self.assertEqual(self.contents(), before)
         self.assert_runs(2, 3, "--resume")
 
+    def test_a_twin_on_a_copy_of_the_folder_is_refused_too(self):
+        if attempt("unshare", "-rn", "true")[0] != 0:
+            self.skipTest("the copy needs a network of its own")
+        self.assert_runs(0, 2)
+        shutil.copytree(self.dir, "twin")
+        job = self.start(FOR_EVER, "--resume")
+        job.await_line("made")
+        apart = "unshare", "-rn", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"
+        twin = FDSM, "run", "-n", 1, "--dir", "twin", "--archive", self.archive, "--resume", "true"
+        self.assert_fails(1, "another job is writing", *apart, *twin)
+        self.stop(job)
+
     def test_a_requeued_batch_job_goes_on_despite_its_fresh(self):
         self.assert_runs(0, 2, "--fresh", SLURM_JOB_ID="7")
         self.wipe()
@@ -215,6 +227,61 @@ class Strangers(ArchiveTest):
         job.await_line("another job is writing")
         self.stop(job)
         self.assertEqual(self.listed(), before)
+
+
+class StaleFolders(ArchiveTest):
+    """A job comes back to hosts that it has run on before."""
+
+    # It adds one at each of $STEPS.
+    COUNTER = """
+import fdsm, os, sys
+block = fdsm.attach()
+block.restore()
+count = block.array("count", 1, "int64")
+for step in os.environ["STEPS"].split():
+    count += 1
+    block.checkpoint(int(step))
+print("counted", count[0])
+sys.exit(int(os.environ["STATUS"]))
+"""
+
+    def count(self, folder, numbers, *options, argument="", status=3, archive=True):
+        place = "--size", "16M", "--dir", folder, *(["--archive", self.archive] if archive else [])
+        job = FDSM, "run", "-n", 1, *place, *options, sys.executable, "-c", self.COUNTER, argument
+        return attempt("env", f"STEPS={numbers}", f"STATUS={status}", *job)
+
+    def assert_counts(self, total, *job, **how):
+        output = self.count(*job, **how)[1]
+        self.assertEqual(steps("counted", output), [total], output)
+
+    def assert_turned_away(self, words, *job, **how):
+        before = self.listed()
+        status, output = self.count(*job, **how)
+        self.assertEqual((status, steps("counted", output), self.listed()), (1, [], before), output)
+        self.assertIn(words, output)
+
+    def test_what_is_further_does_not_depend_on_how_steps_are_numbered(self):
+        self.assert_counts(2, "first", "7 8")
+        self.assert_counts(2, "second", "", "--continue")
+        self.assert_counts(4, "second", "1 2", "--continue", archive=False)
+        self.assert_counts(5, "second", "2", "--continue")
+        self.assert_counts(6, "first", "2", "--continue")
+        self.assert_counts(6, "second", "", "--continue")
+
+    def test_a_finished_job_is_neither_carried_on_a_second_time_nor_erased(self):
+        self.assert_counts(1, "first", "1", status=0)
+        self.assert_counts(3, "second", "2 3", "--resume", status=0)
+        self.assert_turned_away("has gone on to step 3", "first", "4", "--resume")
+        self.assert_counts(1, "first", "", "--resume", archive=False)
+
+    def test_a_command_that_another_has_followed_keeps_out_of_the_archive(self):
+        self.assert_counts(1, "first", "1")
+        self.assert_counts(3, "second", "2 3", "--resume", argument="new")
+        self.assert_turned_away("another command", "first", "2", "--continue")
+        self.assert_counts(4, "first", "2 3 4", "--continue", archive=False)
+        self.assert_turned_away("another job's copies", "first", "5", "--resume", argument="new")
+        self.assert_counts(3, "third", "", "--resume", argument="newer")
+        self.assert_counts(4, "third", "4", "--continue", argument="newer")
 
 
 class Damage(ArchiveTest):
