@@ -452,11 +452,10 @@ void Steward::on(Peer from, const msg::Inquire& inquiry) {
   const Skips::Verdict verdict = view.rewind.number < inquiry.rewind.number
                                      ? skips_.judge(shard, inquiry.rewind, from.node)
                                      : Skips::Verdict::reset;
-  if (verdict == Skips::Verdict::skipped)
-    return links_.post(from.node,
-                       msg::Standing{.shard = shard, .view = view, .skipped = inquiry.rewind.number});
+  const std::uint32_t skipped = verdict == Skips::Verdict::skipped ? inquiry.rewind.number : 0;
   if (verdict == Skips::Verdict::reset) want(shard, inquiry.rewind);
-  if (!(keeper_.serving(shard) || keeper_.refilling(shard)) || view.rewind.number < inquiry.rewind.number) {
+  if (!(keeper_.serving(shard) || keeper_.refilling(shard)) ||
+      std::max(view.rewind.number, skipped) < inquiry.rewind.number) {
     kept->waiting.insert(from.node);
     // Going by seats that have long been replaced, the sender could take the shard for lost.
     if (std::ranges::any_of(context_.hosts, &Host::lost)) links_.post(from.node, msg::Opened{shard, view});
@@ -472,7 +471,7 @@ void Steward::on(Peer from, const msg::Inquire& inquiry) {
                                             inquiry.spread == Time{} && !made_whole(shard, watch))
     return;
 
-  msg::Standing standing{.shard = shard, .view = view, .spread = inquiry.spread};
+  msg::Standing standing{.shard = shard, .view = view, .spread = inquiry.spread, .skipped = skipped};
   const Reset* reset = reset_of(shard);
   if (reset != nullptr && reset->generation() == view.generation) {
     standing.mended =

@@ -114,6 +114,20 @@ TEST_F(Lists, AnOldListDoesNotBringBackAShardThatHasLeftIt) {
   EXPECT_EQ(story.read(late), 2U);
 }
 
+TEST_F(Lists, AResetClearsAwayAReadersPastStarts) {
+  const Generation before = story.view().generation;
+  for (int start = 0; start < 50; ++start) {
+    story.host(reader).crash();
+    story.host(reader).start();
+    ASSERT_EQ(story.read(reader), 1U);
+    if (start == 20) {
+      story.wait(3 * Story::lease);
+      ASSERT_EQ(story.view().generation, before);
+    }
+  }
+  EXPECT_TRUE(story.wait_until([&] { return story.view().generation > before; }, 6 * Story::lease));
+}
+
 class Rests : public Lists {
  protected:
   Rests() : Lists{11} {}

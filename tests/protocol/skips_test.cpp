@@ -37,6 +37,26 @@ TEST_F(Skipping, AShardThatWasOnlyReadKeepsItsGenerationAndItsCopies) {
   EXPECT_EQ(story.load(*story.ranks[1]), 0U);
 }
 
+TEST_F(Skipping, ASurveyMeanwhileFindsItServing) {
+  restart();
+  Process& launcher = story.attach(story.outside());
+  Process& onlooker = story.attach(story.outside());
+  const Pending<Answer> restore = story.begin(launcher.call(call::Restore{story.view().rewind}));
+  const std::optional<Answer> survey = story.finish(story.begin(onlooker.call(call::Survey{})));
+  ASSERT_TRUE(survey);
+  EXPECT_EQ(std::get<Health>(survey->report).serving, shards);
+  EXPECT_EQ(story.outcome(restore), Outcome::ok);
+}
+
+TEST_F(Skipping, ARestoreThatTheJobRecordDoesNotEnforceResetsIt) {
+  restart();
+  Rewind next = story.view().rewind;
+  ++next.number;
+  ASSERT_TRUE(story.call_from_outside(call::Restore{next}));
+  story.wait(Story::lease / 10);
+  EXPECT_EQ(view().rewind, next);
+}
+
 TEST_F(Skipping, ItRunsTheRestoreBeforeItsNextWriterStores) {
   restart();
   ASSERT_TRUE(story.store_at(*story.ranks[1], still, 5));
