@@ -53,6 +53,13 @@ Lists do not help a job to start: 200 hosts take about 20 s on eight cores, and 
 
 The heartbeats that are left go to the keepers of its own tile, the writers of the shards that it keeps, and its row and column. The job record's five keepers still hear from every host.
 
+## Why a start on few cores is slow
+
+Each node of 200 takes about 25 ms a second once its job only meets, which was all that eight cores of a busy machine gave. Of a start's batches, 82 to 95% are bare heartbeats.
+The job record's steward gets no larger share than the rest, and with 400 hosts made ten turns a second. With a lease of 10 s, and so an eighth of the timers, those 400 started in 42 s and 210 s of processor time.
+
+Launchers' calls also time out then, and begin again. Sixteen times the timeout gained nothing in three pairs of runs with 100 hosts on two cores. Sending a strained node's heartbeats directly showed no gain either, in noisy single runs.
+
 ## What failed
 
 - A subscriber that got no lists subscribed again in each new session, and so held up a recall for ever. One that owes a confirmation now stays in its old session.
