@@ -423,7 +423,8 @@ class Hosts(ArchiveTest):
         hosts = self.start_all(FOR_EVER)
         hosts[0].await_line("made 3")
         for pid in self.survivors():
-            os.kill(pid, signal.SIGTERM)
+            with contextlib.suppress(ProcessLookupError):  # Its launcher may have ended it meanwhile.
+                os.kill(pid, signal.SIGTERM)
         self.assertEqual([host.finish()[0] for host in hosts], [143] * 5, hosts[0].output)
         self.assertGreaterEqual(self.listed(), [2], hosts[0].output)
         self.assert_all_whole()
