@@ -107,8 +107,8 @@ int fdsm_restore(fdsm_t* dsm, uint64_t* step);
 /* State outside the block. These are not collective, and belong to the process that takes the checkpoints. */
 /* Makes that memory a part of this rank's checkpoints, with a copy at the block's end. fdsm_restore puts it
  * back, or this call does if it comes later. Either is FDSM_INVALID if the checkpoint has another size or
- * rank count. A name that the checkpoint lacks is left as it is. Call it again if the memory moves, and with
- * NULL and 0 before it is freed or resized. It maps the block. */
+ * rank count, and fdsm_restore is if a saved step has no value of its own for the name. Call it again if the
+ * memory moves, and with NULL and 0 before it is freed or resized. It maps the block. */
 int fdsm_protect(fdsm_t* dsm, const char* name, void* pointer, size_t bytes);
 /* For a file that is only appended to. Each checkpoint syncs it. fdsm_restore cuts it back to its length at
  * the checkpoint, or this call does if it comes later. Every rank that writes to it must call this first.

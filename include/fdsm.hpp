@@ -320,6 +320,7 @@ class Block {
       protect(name, all.empty() ? static_cast<void*>(this) : all.data(), all.size_bytes());
     } else {
       static_assert(std::is_lvalue_reference_v<Data>, "a temporary cannot be protected");
+      static_assert(!std::is_pointer_v<std::remove_cvref_t<Data>>, "a pointer needs its count of bytes");
       protect(name, std::span{std::addressof(data), 1});
     }
   }

@@ -16,6 +16,9 @@ namespace {
 
 using arrays::Checked;
 
+/// Begins the keys of files in a rank's store.
+constexpr char file_key_mark = '\1';
+
 /// The stored form, in a checkpoint.
 struct FileRecord {
   std::uint64_t work = 0;
@@ -88,7 +91,8 @@ Checked<FileNote> change_note(Attachment& self, const std::filesystem::path& pat
 }
 
 /// The latest first. Of ranks that share a file, the last to come to a checkpoint has seen its true end.
-Checked<std::vector<FileRecord>> records_of(Reserve& reserve, const std::string& key,
+/// `file_id` finds those under other keys: a folder may be moved, or have another path on another host.
+Checked<std::vector<FileRecord>> records_of(Reserve& reserve, const std::string& key, std::uint64_t file_id,
                                             std::optional<std::uint32_t> only_rank) {
   const auto ranks = only_rank ? std::vector{*only_rank} : reserve.all_ranks();
   ARRAYS_TRY(ranks);
@@ -96,20 +100,32 @@ Checked<std::vector<FileRecord>> records_of(Reserve& reserve, const std::string&
   for (const std::uint32_t rank : *ranks) {
     const auto store = RankStore::open(reserve, rank);
     ARRAYS_TRY(store);
-    if (const RankStore::Entry* entry = store->value_of(key);
-        entry != nullptr && entry->bytes == sizeof(FileRecord))
-      ARRAYS_TRY(store->get(*entry, &records.emplace_back()));
+    for (const RankStore::Entry& entry : store->entries()) {
+      if (entry.name[0] != file_key_mark || entry.has_value == 0 || entry.bytes != sizeof(FileRecord))
+        continue;
+      const bool same_path = entry.name.data() == key;
+      if (!same_path && file_id == 0) continue;
+      FileRecord record;
+      ARRAYS_TRY(store->get(entry, &record));
+      if (same_path || record.file_id == file_id) records.push_back(record);
+    }
   }
   std::ranges::sort(records, std::greater{},
                     [](const FileRecord& record) { return std::pair{record.step, record.end.length}; });
   return records;
 }
 
+/// Between two runs, anyone may have added to the file.
+bool is_of_this_run(const FileNote& note, const Attachment& self, const job::JobRecord& job) {
+  const auto [cluster, attempt, number] = note.restore;
+  return job.active() && cluster == cluster_of(self) && attempt + job.attempts > job.attempt;
+}
+
 }  // namespace
 
 KeptFile::KeptFile(std::filesystem::path path)
     : path_(std::move(path)),
-      key_('\1' + std::to_string(XXH3_64bits(path_.c_str(), path_.native().size()))) {}
+      key_(file_key_mark + std::to_string(XXH3_64bits(path_.c_str(), path_.native().size()))) {}
 
 Checked<KeptFile> KeptFile::at(const char* path) {
   std::error_code error;
@@ -128,13 +144,15 @@ RankStore::Wish KeptFile::wish() const { return {key_, sizeof(FileRecord)}; }
 Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job) {
   const auto note = change_note(self, path_, work_of(self, job), [&](FileNote& noted) -> Checked<void> {
     const std::array<std::uint64_t, 3> restore{cluster_of(self), job.attempt, job.restore};
+    const bool same_run = is_of_this_run(noted, self, job);
     if (std::exchange(noted.restore, restore) == restore) return {};
     const auto file = or_refusal(AppendedFile::open(path_));
     ARRAYS_TRY(file);
     const bool is_new = noted.file_id == 0;
     const bool only_ours = noted.rank != FileNote::several && (!is_new || file->end().length == 0);
-    auto records = records_of(
-        reserve, key_, only_ours ? std::optional{static_cast<std::uint32_t>(noted.rank)} : std::nullopt);
+    auto records =
+        records_of(reserve, key_, noted.file_id,
+                   only_ours ? std::optional{static_cast<std::uint32_t>(noted.rank)} : std::nullopt);
     ARRAYS_TRY(records);
     const auto of_others =
         std::erase_if(*records, [&](const FileRecord& record) { return record.work != noted.work; });
@@ -169,8 +187,11 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
     }
     if (noted.was_cut == 0) return {};
     // Nothing then shows that the bytes were written by steps that will be repeated.
-    if (records->empty() || records->front().step != job.step || end.length == 0)
-      ARRAYS_TRY(or_refusal(file->copy_tail(end.length, beside(path_, ".fdsm-cut"))));
+    if (!same_run || records->empty() || records->front().step != job.step || end.length == 0) {
+      const std::filesystem::path aside = beside(path_, ".fdsm-cut");
+      ARRAYS_TRY(or_refusal(file->copy_tail(end.length, aside)));
+      say(path_.native(), " is cut back to the checkpoint, and the rest is at the end of ", aside.native());
+    }
     return or_refusal(file->cut(end.length));
   });
   ARRAYS_TRY(note);
@@ -202,7 +223,7 @@ Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t s
     file_id_ = note->file_id;
   }
   const FileRecord record{work_, file_id_, step, file->end()};
-  return store.put(key_, &record);
+  return store.put(key_, &record, step);
 }
 
 }  // namespace fdsm

@@ -16,6 +16,9 @@ constinit std::mutex private_state_mutex;
 [[maybe_unused]] const bool children_find_it_free =
     run_in_children([] { new (&private_state_mutex) std::mutex; });
 
+/// A rank's process lives for one attempt, so this outlasts its handles.
+constinit bool rank_has_restored = false;
+
 int refuse_unrestored() {
   return fail(
       Outcome::invalid,
@@ -25,6 +28,17 @@ int refuse_unrestored() {
 int flush_before_cutting() {
   const Result<> flushed = flushing::flush_output(1);
   return flushed ? int{FDSM_OK} : fail(Outcome::invalid, flushed.error().message);
+}
+
+/// A checkpoint that another program or a load has taken may have no value, or an old one.
+Checked<void> check_taken_at(std::uint64_t step, const RankStore& store, const std::string& name) {
+  const RankStore::Entry* saved = store.value_of(name);
+  if (saved != nullptr ? saved->step == step : step == 0 || store.is_retired(name)) return {};
+  const std::string flaw =
+      saved != nullptr ? " has variable '" + name + "' as it was at step " + std::to_string(saved->step)
+                       : " lacks variable '" + name + "'";
+  return arrays::refuse("the checkpoint of step " + std::to_string(step) + flaw +
+                        "; to accept that, protect it after fdsm_restore, or else start over with --fresh");
 }
 
 }  // namespace
@@ -72,17 +86,18 @@ int PrivateState::put_back(Attachment& self, const Variables& variables, std::sp
   return with_store(self, [&](Reserve& reserve, RankStore& store) -> Checked<void> {
     const auto job = job::read_record(*self.link);
     if (!job) return arrays::refuse(last_error(), raw(job.error()));
+    if (!variables.empty()) ARRAYS_TRY(reserve.check_rank_count());
+    for (const auto& [name, memory] : variables) {
+      if (in_restore && early_names_.contains(name)) ARRAYS_TRY(check_taken_at(job->step, store, name));
+    }
     ARRAYS_TRY(make_room(reserve, store, variables, files));
     for (const auto& [name, memory] : variables) {
       if (const RankStore::Entry* saved = store.value_of(name)) {
         ARRAYS_TRY(store.get(*saved, memory.data()));
       } else if (const auto first = first_values_.find(name); first != first_values_.end()) {
         std::ranges::copy(first->second, memory.begin());
-      } else if (in_restore) {
+      } else {
         first_values_.try_emplace(name, memory.begin(), memory.end());
-        if (job->step == 0) continue;
-        say("the checkpoint lacks variable '" + name + "' of rank ", std::to_string(self.place->rank),
-            ", so it is left as it is");
       }
     }
     for (KeptFile& file : files) ARRAYS_TRY(file.put_back(self, reserve, *job));
@@ -90,7 +105,20 @@ int PrivateState::put_back(Attachment& self, const Variables& variables, std::sp
   });
 }
 
+void PrivateState::catch_up(Attachment& self) {
+  if (const std::lock_guard lock{private_state_mutex}; stage_ == Stage::restored) return;
+  bool restored = false;
+  std::ignore = visit_all(self, [&](PrivateState& other) {
+    restored = restored || other.stage_ == Stage::restored;
+    return FDSM_OK;
+  });
+  const std::lock_guard lock{private_state_mutex};
+  if (stage_ != Stage::refused && (restored || (self.place->in_job && rank_has_restored)))
+    stage_ = Stage::restored;
+}
+
 int PrivateState::protect(Attachment& self, const std::string& name, std::span<std::byte> memory) {
+  catch_up(self);
   const std::lock_guard lock{private_state_mutex};
   if (const auto known = variables_.find(name); known != variables_.end()) {
     if (known->second.size() == memory.size()) return known->second = memory, FDSM_OK;
@@ -102,21 +130,26 @@ int PrivateState::protect(Attachment& self, const std::string& name, std::span<s
   // Without a mapping, as under Valgrind, each checkpoint waits for its pages to be saved.
   if (void* base = nullptr; Mapping::current() == nullptr) (void)fdsm_map(&self, &base);
   const int code = stage_ == Stage::restored ? put_back(self, {{name, memory}}, {}, false) : FDSM_OK;
+  if (stage_ != Stage::restored) early_names_.insert(name);
   if (code == FDSM_OK) variables_.emplace(name, memory);
   return code;
 }
 
 int PrivateState::release(Attachment& self, const std::string& name) {
+  catch_up(self);
   const std::lock_guard lock{private_state_mutex};
   variables_.erase(name);
   first_values_.erase(name);
-  if (stage_ == Stage::registering) return FDSM_OK;
-  return with_store(self, [&](Reserve&, RankStore& store) { return store.drop(name); });
+  if (stage_ == Stage::registering || stage_ == Stage::refused) return early_names_.erase(name), FDSM_OK;
+  return with_store(self, [&](Reserve&, RankStore& store) {
+    return early_names_.contains(name) ? store.retire(name) : store.drop(name);
+  });
 }
 
 int PrivateState::keep_file(Attachment& self, const char* path) {
   auto file = KeptFile::at(path);
   if (!file) return arrays::report(file.error());
+  catch_up(self);
   const std::lock_guard lock{private_state_mutex};
   if (std::ranges::count(files_, file->path(), &KeptFile::path) != 0) return FDSM_OK;
   if (stage_ == Stage::restored) {
@@ -138,7 +171,7 @@ int PrivateState::take_all(Attachment& caller, std::uint64_t step) {
       if (state.variables_.empty()) return {};
       // First, since a write or an atomic waits until all earlier stores are saved.
       ARRAYS_TRY(store.write_table().and_then([&] { return reserve.fix_rank_count(); }));
-      for (const auto& [name, memory] : state.variables_) ARRAYS_TRY(store.put(name, memory.data()));
+      for (const auto& [name, memory] : state.variables_) ARRAYS_TRY(store.put(name, memory.data(), step));
       return {};
     });
   });
@@ -157,6 +190,7 @@ int PrivateState::put_all_back(Attachment& caller) {
   return visit_all(caller, [&](PrivateState& state) {
     const int code = state.empty() ? FDSM_OK : state.put_back(caller, state.variables_, state.files_, true);
     state.stage_ = code == FDSM_OK ? Stage::restored : Stage::refused;
+    if (caller.place->in_job) rank_has_restored = true;
     return code;
   });
 }

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "client/kept_file.h"
 
@@ -39,12 +40,16 @@ class PrivateState {
   [[nodiscard]] static int with_store(Attachment& self, const Use& use);
   [[nodiscard]] static arrays::Checked<void> make_room(Reserve& reserve, RankStore& store,
                                                        const Variables& variables, std::span<KeptFile> files);
+  /// For a handle that was attached after the process's restore.
+  void catch_up(Attachment& self);
   [[nodiscard]] int put_back(Attachment& self, const Variables& variables, std::span<KeptFile> files,
                              bool in_restore);
 
   Stage stage_ = Stage::registering;
   Variables variables_;
-  /// Of variables that a restore has found in no checkpoint, as the first does, in case another follows.
+  /// Protected before the restore. The next attempt's will need them, even if their protection has ended.
+  std::set<std::string> early_names_;
+  /// Of variables that no checkpoint has yet, in case a restore comes before one.
   std::map<std::string, std::vector<std::byte>> first_values_;
   std::vector<KeptFile> files_;
 };

@@ -4,7 +4,7 @@ namespace fdsm {
 namespace {
 
 using arrays::Checked;
-static_assert(sizeof(RankStore::Entry) == 96 && std::has_unique_object_representations_v<RankStore::Entry>);
+static_assert(sizeof(RankStore::Entry) == 104 && std::has_unique_object_representations_v<RankStore::Entry>);
 
 bool is_free_room(const RankStore::Entry& entry) { return entry.name[0] == '\0'; }
 
@@ -99,12 +99,13 @@ Checked<void> RankStore::make_room(std::span<const Wish> wishes) {
   return {};
 }
 
-Checked<void> RankStore::put(std::string_view name, const void* from) {
+Checked<void> RankStore::put(std::string_view name, const void* from, std::uint64_t step) {
   Entry& entry = entries_.at(index_of(name));
   return reserve_->store(entry.at, {static_cast<const std::byte*>(from), entry.bytes}, entry.checksum)
       .map([&](std::uint64_t checksum) {
         entry.checksum = checksum;
         entry.has_value = 1;
+        entry.step = step;
       });
 }
 
@@ -112,10 +113,19 @@ Checked<void> RankStore::drop(std::string_view name) {
   const std::size_t index = index_of(name);
   if (index == entries_.size()) return {};
   const Entry entry = entries_[index];
-  if (entry.checksum != 0) ARRAYS_TRY(put(name, std::vector<std::byte>(entry.bytes).data()));
+  if (entry.checksum != 0) ARRAYS_TRY(put(name, std::vector<std::byte>(entry.bytes).data(), 0));
   entries_.erase(entries_.begin() + static_cast<std::ptrdiff_t>(index));
   if (entry.bytes != 0) add_free_room(entry.at, entry.bytes);
   return {};
+}
+
+Checked<void> RankStore::retire(std::string_view name) {
+  return drop(name).map([&] { std::ignore = take_free_room({name, 0}); });
+}
+
+bool RankStore::is_retired(std::string_view name) const {
+  const std::size_t index = index_of(name);
+  return index < entries_.size() && entries_[index].has_value == 0 && entries_[index].bytes == 0;
 }
 
 Checked<void> RankStore::write_table() {

@@ -15,6 +15,7 @@ class RankStore {
     std::uint64_t bytes = 0;
     std::uint64_t checksum = 0;
     std::uint64_t has_value = 0;
+    std::uint64_t step = 0;  ///< At which it was put.
   };
   struct Wish {
     std::string_view name;
@@ -25,14 +26,18 @@ class RankStore {
 
   /// Null unless it has a value. Valid until the next change.
   [[nodiscard]] const Entry* value_of(std::string_view name) const;
+  [[nodiscard]] std::span<const Entry> entries() const { return entries_; }
   /// Leaves `to` alone if the value has been overwritten.
   [[nodiscard]] arrays::Checked<void> get(const Entry& entry, void* to) const;
 
   /// For those that have none of that size, which lose their values.
   [[nodiscard]] arrays::Checked<void> make_room(std::span<const Wish> wishes);
   /// After make_room().
-  [[nodiscard]] arrays::Checked<void> put(std::string_view name, const void* from);
+  [[nodiscard]] arrays::Checked<void> put(std::string_view name, const void* from, std::uint64_t step);
   [[nodiscard]] arrays::Checked<void> drop(std::string_view name);
+  /// Drops the value and keeps the name, which then has no room.
+  [[nodiscard]] arrays::Checked<void> retire(std::string_view name);
+  [[nodiscard]] bool is_retired(std::string_view name) const;
   /// Also after a change that has failed.
   [[nodiscard]] arrays::Checked<void> write_table();
 

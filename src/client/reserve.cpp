@@ -18,7 +18,8 @@ constexpr std::uint64_t format = 0x3174'6365'746f'7270;  // "protect1"
 constexpr std::uint64_t mark = 0;
 constexpr std::uint64_t allocated = 8;
 constexpr std::uint64_t rank_count = 16;
-constexpr std::uint64_t tables = 24;  ///< The page of each rank's, in 32 bits.
+constexpr std::uint64_t table_count = 24;  ///< The program may have stored to those beyond, unnoticed.
+constexpr std::uint64_t tables = 32;       ///< The page of each rank's, in 32 bits.
 constexpr std::uint64_t bytes = arrays::whole_pages(tables + job::most_ranks * sizeof(std::uint32_t));
 }  // namespace root
 
@@ -169,16 +170,24 @@ Checked<std::uint64_t> Reserve::table_of(std::uint32_t rank) {
 }
 
 Checked<void> Reserve::set_table(std::uint32_t rank, std::uint64_t at) {
+  const auto count = word(root::table_count);
+  ARRAYS_TRY(count);
+  if (const auto ranks = static_cast<std::uint64_t>(self_->place->ranks); *count < ranks)
+    ARRAYS_TRY(
+        succeeded(fdsm_compare_swap(self_, pieces_[0].offset + root::table_count, *count, ranks, nullptr)));
   const auto page = static_cast<std::uint32_t>(at / page_size);
   return succeeded(
       fdsm_write(self_, pieces_[0].offset + root::tables + rank * sizeof page, &page, sizeof page));
 }
 
 Checked<std::vector<std::uint32_t>> Reserve::all_ranks() {
-  std::vector<std::uint32_t> pages(job::most_ranks);
+  const auto count = has_root_ ? word(root::table_count) : 0;
+  ARRAYS_TRY(count);
+  if (*count > job::most_ranks) return overwritten();
+  std::vector<std::uint32_t> pages(*count);
   if (has_root_) ARRAYS_TRY(load(root::tables, std::as_writable_bytes(std::span{pages})));
   std::vector<std::uint32_t> ranks;
-  for (std::uint32_t rank = 0; rank < job::most_ranks; ++rank) {
+  for (std::uint32_t rank = 0; rank < pages.size(); ++rank) {
     if (pages[rank] != 0) ranks.push_back(rank);
   }
   return ranks;

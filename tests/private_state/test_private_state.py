@@ -82,11 +82,64 @@ class Variables(ScriptTest):
         self.job(self.CHECK, "--resume")
         self.job("u = numpy.ones(7); block.protect('u', u); block.restore(); assert all(u)", "--fresh")
 
-    def test_a_new_name_is_left_alone_and_one_that_is_not_protected_keeps_its_value(self):
+    def test_a_new_name_is_taken_only_after_the_restore_and_one_that_is_not_protected_keeps_its_value(self):
         self.job(self.SAVE)
-        new = "v = numpy.ones(9); block.protect('v', v); block.restore(); assert all(v); block.checkpoint(6)"
-        self.assertIn("lacks variable 'v'", self.job(new, "--resume"))
-        self.job(self.CHECK, "--resume")
+        new = """
+            v = numpy.ones(9); block.protect("v", v)
+            for _ in range(2):
+                assert "lacks variable 'v'" in refusal(block.restore)
+            refusal(block.checkpoint, 6)
+            block.unprotect("v"); block.restore(); block.protect("v", v)
+            assert all(v); block.checkpoint(6)
+            """
+        self.job(new, "--resume")
+        late = "block.restore(); block.protect('u', u := numpy.zeros(3000 + rank)); assert all(u == rank + 1)"
+        self.job(late, "--resume")
+
+    def test_a_value_of_another_step_than_the_blocks_is_refused(self):
+        self.job(self.SAVE)
+        with cluster(self.folder / "c"), python_on(self.folder / "c", 0, "block.checkpoint(9)") as process:
+            self.assertEqual(process.finish(), (0, ""))
+        early = "block.protect('u', u := numpy.zeros(3000 + rank)); print(refusal(block.restore), any(u))"
+        self.assertRegex(self.job(early, "--resume"), "step 9 has variable 'u' as it was at step 5.* False")
+
+    def test_a_name_whose_protection_has_ended_is_not_missed(self):
+        self.job(
+            """
+            spin_up = numpy.ones(9); block.protect("spin_up", spin_up)
+            step = block.restore()
+            assert all(spin_up == 1)
+            spin_up += 1; block.checkpoint(step + 1)
+            block.unprotect("spin_up"); block.checkpoint(step + 2)
+            if step < 4:
+                die()
+            """
+        )
+
+    def test_a_variable_that_was_protected_after_a_restore_goes_back_too(self):
+        self.job(
+            """
+            block.restore()
+            u = numpy.ones(9); block.protect("u", u)
+            u += 1
+            assert block.restore() == 0 and all(u == 1)
+            """
+        )
+
+    def test_a_handle_that_is_attached_after_the_restore_puts_things_back(self):
+        self.job(
+            """
+            step = block.restore()
+            other = fdsm.attach(); u = numpy.zeros(9)
+            other.protect("u", u); other.keep_file("log")
+            assert all(u == step)
+            u += 1; append("log", "kept,"); block.checkpoint(step + 1)
+            if step == 0:
+                append("log", "lost,"); die()
+            """,
+            ranks=1,
+        )
+        self.assertEqual(self.text(), "kept,kept,")
 
     def test_a_process_goes_back_moves_and_resizes(self):
         self.job(
@@ -224,6 +277,18 @@ class Room(ScriptTest):
         full = "raw = block.map(); block.restore(); raw[-9] = 1; refusal(block.protect, 'u', bytearray(1))"
         self.job(full + "; assert raw[-(1 << 20) :].sum() == 1", "--fresh", ranks=1)
 
+    def test_a_store_to_the_last_page_leaves_no_checkpoint_that_cannot_be_restored(self):
+        self.job(
+            """
+            raw = block.map(); block.keep_file("log")
+            if block.restore() == 0:
+                block.barrier(); raw[-4096:] = 7
+                append("log", "x"); block.checkpoint(1); append("log", "y"); die()
+            assert all(raw[-4096:] == 7)
+            """
+        )
+        self.assertEqual(self.text(), "xx")
+
 
 class Files(ScriptTest):
     WRITE = """
@@ -281,7 +346,29 @@ class Files(ScriptTest):
         self.assertIn("another job", output)
         self.assertEqual(self.text(), "kept,after,")
         self.job(self.WRITE, "--resume", ranks=1)
-        self.assertEqual(self.text(), "kept,")
+        self.assertEqual((self.text(), self.text(".log.fdsm-cut")), ("kept,", "after,"))
+
+    def test_what_was_added_between_two_runs_is_set_aside(self):
+        self.job(self.WRITE, ranks=1)
+        with open(self.folder / "log", "a") as log:
+            log.write("a remark")
+        self.assertIn(".log.fdsm-cut", self.job(self.WRITE, "--resume", ranks=1))
+        self.assertEqual((self.text(), self.text(".log.fdsm-cut")), ("kept,", "after,a remark"))
+
+    def test_a_file_whose_folder_has_another_path_loses_no_saved_line(self):
+        code = """
+            log = os.readlink("where") + "/log"
+            block.keep_file(log); step = block.restore()
+            append(log, str(step)); block.checkpoint(step + 1); append(log, "x")
+            """
+        folder = self.folder / "new"
+        folder.mkdir()
+        for name in "a", "b", "a":
+            folder = folder.rename(self.folder / name)
+            (self.folder / "where").unlink(missing_ok=True)
+            (self.folder / "where").symlink_to(name)
+            self.job(code, "--resume", ranks=1)
+        self.assertEqual(self.text("a/log"), "012x")
 
     def test_ranks_that_come_late_to_a_shared_file_cut_nothing_of_the_others(self):
         code = """
