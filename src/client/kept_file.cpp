@@ -30,6 +30,7 @@ struct FileRecord {
 /// The stored form, in .NAME.fdsm.
 struct FileNote {
   static constexpr std::uint64_t several = UINT64_MAX;
+  static constexpr std::uint64_t no_restore = UINT64_MAX;
 
   std::array<char, 8> format{'f', 'd', 'k', 'e', 'p', 't', '1', '\n'};
   std::uint64_t work = 0;
@@ -115,6 +116,14 @@ Checked<std::vector<FileRecord>> records_of(Reserve& reserve, const std::string&
   return records;
 }
 
+Checked<void> set_tail_aside(const AppendedFile& file, const std::filesystem::path& path,
+                             std::uint64_t from) {
+  const std::filesystem::path aside = beside(path, ".fdsm-cut");
+  return or_refusal(file.copy_tail(from, aside)).map([&] {
+    say(path.native(), " is cut back, and the rest is at the end of ", aside.native());
+  });
+}
+
 /// Between two runs, anyone may have added to the file.
 bool is_of_this_run(const FileNote& note, const Attachment& self, const job::JobRecord& job) {
   const auto [cluster, attempt, number] = note.restore;
@@ -140,6 +149,28 @@ Checked<KeptFile> KeptFile::at(const char* path) {
 }
 
 RankStore::Wish KeptFile::wish() const { return {key_, sizeof(FileRecord)}; }
+
+Checked<void> KeptFile::begin_attempt(Attachment& self, const job::JobRecord& job) const {
+  if (job.step != 0) return {};
+  const auto note = change_note(self, path_, work_of(self, job), [&](FileNote& noted) -> Checked<void> {
+    const std::array<std::uint64_t, 3> start{cluster_of(self), job.attempt, FileNote::no_restore};
+    if (noted.file_id != 0 || noted.restore == start) return {};
+    const bool follows_failure = job.attempts > 1 || job.previous_state != job::State::finished;
+    const bool repeats = std::exchange(noted.restore, start)[2] == FileNote::no_restore && follows_failure;
+    const auto file = or_refusal(AppendedFile::open(path_));
+    ARRAYS_TRY(file);
+    const auto fits = repeats ? or_refusal(file->has_grown_from(noted.first)) : false;
+    ARRAYS_TRY(fits);
+    if (!*fits) noted.first = file->end();
+    noted.was_cut = file->end().length > noted.first.length ? 1 : 0;
+    if (noted.was_cut == 0) return {};
+    ARRAYS_TRY(set_tail_aside(*file, path_, noted.first.length));
+    return or_refusal(file->cut(noted.first.length));
+  });
+  ARRAYS_TRY(note);
+  if (note->was_cut != 0) make_descriptors_append(path_);
+  return {};
+}
 
 Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job) {
   const auto note = change_note(self, path_, work_of(self, job), [&](FileNote& noted) -> Checked<void> {
@@ -187,11 +218,8 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
     }
     if (noted.was_cut == 0) return {};
     // Nothing then shows that the bytes were written by steps that will be repeated.
-    if (!same_run || records->empty() || records->front().step != job.step || end.length == 0) {
-      const std::filesystem::path aside = beside(path_, ".fdsm-cut");
-      ARRAYS_TRY(or_refusal(file->copy_tail(end.length, aside)));
-      say(path_.native(), " is cut back to the checkpoint, and the rest is at the end of ", aside.native());
-    }
+    if (!same_run || records->empty() || records->front().step != job.step || end.length == 0)
+      ARRAYS_TRY(set_tail_aside(*file, path_, end.length));
     return or_refusal(file->cut(end.length));
   });
   ARRAYS_TRY(note);

@@ -19,6 +19,8 @@ class KeptFile {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] RankStore::Wish wish() const;
 
+  /// For a rank, before its restore. Cuts what an attempt wrote that failed before the job's first.
+  [[nodiscard]] arrays::Checked<void> begin_attempt(Attachment& self, const job::JobRecord& job) const;
   /// Cuts the file, unless another rank has done so for this restore. Flush the process's output first.
   [[nodiscard]] arrays::Checked<void> put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job);
   /// Syncs it, and records its end. Likewise, and make room for wish().

@@ -155,6 +155,12 @@ int PrivateState::keep_file(Attachment& self, const char* path) {
   if (stage_ == Stage::restored) {
     if (const int code = flush_before_cutting(); code != FDSM_OK) return code;
     if (const int code = put_back(self, {}, {&*file, 1}, false); code != FDSM_OK) return code;
+  } else if (stage_ == Stage::registering && self.place->in_job) {
+    if (const int code = flush_before_cutting(); code != FDSM_OK) return code;
+    const auto whole = Caller::Whole::to_the_end(*self.link);
+    const auto job = job::read_record(*self.link);
+    if (!job) return raw(job.error());
+    if (const auto begun = file->begin_attempt(self, *job); !begun) return arrays::report(begun.error());
   }
   files_.push_back(std::move(*file));
   return FDSM_OK;

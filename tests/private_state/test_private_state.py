@@ -370,6 +370,15 @@ class Files(ScriptTest):
             self.job(code, "--resume", ranks=1)
         self.assertEqual(self.text("a/log"), "012x")
 
+    def test_lines_before_the_first_restore_do_not_double(self):
+        (self.folder / "log").write_text("old,")
+        code = "block.keep_file('log'); append('log', 'heading,'); first_time('a') and die(); block.restore()"
+        command = FDSM, "run", "-n", 2, "--size", "16M", "--dir", "c", "--"
+        status, output = attempt(*command, sys.executable, "-c", PREAMBLE + code, cwd=self.folder)
+        self.assertEqual(status, 137, output)
+        self.job(code, "--continue")
+        self.assertEqual(self.text(), "old,heading,heading,")
+
     def test_ranks_that_come_late_to_a_shared_file_cut_nothing_of_the_others(self):
         code = """
             first = block.restore()
