@@ -190,6 +190,9 @@ class Topology(StepperTest):
         for host in "n2", "n5", "n8":
             rig.cut_power(host)
         job.await_words("begins at step")
+        until(lambda: job.field("D") == "6", "Slurm had taken those hosts from the running job")
+        job.await_progress()
+        self.assertEqual((job.field("T"), job.field("D")), ("RUNNING", "6"))
         self.finish(job)
 
 
