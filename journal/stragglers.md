@@ -42,6 +42,7 @@ Wrong guesses:
 
 - A rank with a tenth of a core would starve 90% of the time. It also waits for its own node, which starves beside it. The threshold fell from 50% to 40%.
 - The slowest rank waits least. One that is frozen within a barrier counts as waiting, and a neighbour that faults on its page does not. So the list's order adds the starved share.
+- A pipe that a job reads cannot be told from the unread one that `srun` gives it. So such a job was moved, and ended there with 1. But inotify reports reads of pipes and sockets too, and the leader now watches its own.
 
 Only the leading launcher asks, every 2 s or 50 ms a node, which is at most 20 handshakes a second in the mean.
 

@@ -376,7 +376,7 @@ Tried<> Launcher::offer_own_nodes() {
 
 Tried<> Launcher::replace_straggler() {
   const std::optional<job::ReplaceStraggler> move = job_watch_.take_move();
-  if (!move) return {};
+  if (!move || inputs_.consumed()) return {};
   JOB_TRY(submit(*move));
   if ((record_.slow & move->nodes).any()) job_watch_.note_move();
   return {};

@@ -76,6 +76,10 @@ Result<RankInput> RankInputs::open(const Share& share) {
   return given;
 }
 
+bool RankInputs::consumed() const {
+  return std::ranges::any_of(inputs_, [](const auto& entry) { return entry.second.source.consumed(); });
+}
+
 std::string RankInputs::misread() const {
   for (const auto& [fd, input] : inputs_) {
     if (!input.trap || !input.trap->touched()) continue;

@@ -32,6 +32,8 @@ class RankInputs {
   [[nodiscard]] Result<RankInput> open(const Share& share);
   /// Why the job must end, or nothing.
   [[nodiscard]] std::string misread() const;
+  /// Ranks have read what they cannot be given again, so a restart is likely to end the job.
+  [[nodiscard]] bool consumed() const;
 
  private:
   struct Input {

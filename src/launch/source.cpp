@@ -83,6 +83,7 @@ Source::Source(int fd) : fd_(duplicate(fd)), start_(::lseek(fd, 0, SEEK_CUR)) {
   if (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode)) {
     kind_ = Kind::stream;
     if (has_ended(fd)) copy_ = copy_of_pipe(fd);
+    if (!copy_) reads_ = watch_for_reads(fd);
   } else if (S_ISREG(status.st_mode) || S_ISBLK(status.st_mode)) {
     kind_ = Kind::file;
   } else if (status.st_rdev != status_of(null_device()).st_rdev) {
@@ -112,6 +113,10 @@ InputMark Source::mark() const {
   const ssize_t count = ::pread(fd_.get(), bytes.data(), bytes.size(), start_);
   bytes.resize(static_cast<std::size_t>(std::max<ssize_t>(count, 0)));
   return mark_of(bytes, size(), of_file);
+}
+
+bool Source::consumed() const {
+  return kind_ == Kind::stream && !copy_ && (!reads_ || bytes_waiting(reads_.get()) != 0);
 }
 
 std::uint64_t Source::size() const {

@@ -31,6 +31,8 @@ class Source {
   /// `used` says that ranks have had it before. The caller's offset stays where it is.
   [[nodiscard]] Fd from_start(bool used) const;
   [[nodiscard]] InputMark mark() const;
+  /// It cannot be given again, and has been read. Also if that cannot be told.
+  [[nodiscard]] bool consumed() const;
   /// Zero for anything but a file.
   [[nodiscard]] std::uint64_t size() const;
   /// Whether a read of either moves the other. False also if the kernel does not tell.
@@ -43,6 +45,7 @@ class Source {
   Kind kind_ = Kind::none;
   off_t start_ = 0;
   std::optional<std::string> copy_;  ///< All bytes of an unnamed pipe that had ended.
+  Fd reads_;                         ///< Tells of those of any other stream.
 };
 
 }  // namespace fdsm::launch

@@ -151,10 +151,18 @@ class Drain(Watched):
         self.assert_no_step_was_made_twice(5)
 
 
-class Stragglers(Watched):
-    def test_a_rank_that_stands_still_most_of_the_time_moves_to_the_spare(self):
+class Throttled(Watched):
+    def start_with_straggler(self, first_command):
+        """Each launcher's standard input is a pipe that has a line, and stays open."""
         self.list_hosts(5)
-        hosts = [self.start_host(host, 4) for host in range(5)]
+        hosts = []
+        for host in range(5):
+            os.mkfifo(pipe := f"input-{host}")
+            self.enterContext(open(pipe, "r+b", buffering=0)).write(b"line\n")
+            launcher = FDSM, "run", "-n", 4, *self.where(host), "--max-restarts", 0, "--"
+            program = sys.executable, "-c", first_command + MODEL, 1
+            shell = "sh", "-c", 'exec "$@" <"$0"', pipe
+            hosts.append(self.enterContext(Background(*shell, *launcher, *program)))
         self.await_steps()
         victim = os.pidfd_open(rank_pid(self.dir_of(2), 2))
 
@@ -166,12 +174,26 @@ class Stragglers(Watched):
                         time.sleep(pause)
 
         threading.Thread(target=throttle, daemon=True).start()
-        hosts[0].await_line(f"host {self.prefix}3 holds the others up")
+        hosts[0].await_line(f"host {self.prefix}3 holds the others up: it is a straggler")
+        return hosts
+
+
+class Stragglers(Throttled):
+    def test_a_rank_that_stands_still_most_of_the_time_moves_to_the_spare(self):
+        hosts = self.start_with_straggler("pass")
         hosts[0].await_line("restart 1")
         self.await_steps()
         self.assertEqual(self.hosts_in_use(), {f"{self.prefix}{host}" for host in (1, 2, 4, 5)})
         self.end(*hosts)
         self.assert_no_step_was_made_twice(4)
+
+
+class PipedStragglers(Throttled):
+    def test_a_job_that_has_read_a_pipe_stays_where_it_is(self):
+        hosts = self.start_with_straggler("import sys; sys.stdin.readline()")
+        time.sleep(12)  # A move would come 6 s after the naming.
+        self.end(*hosts)
+        self.assertEqual(self.view(self.dir_of(0))["restart_count"], 0)
 
 
 if __name__ == "__main__":
