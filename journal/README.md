@@ -33,6 +33,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Lending](lending.md) | replaced by [lending-without-marks.md](lending-without-marks.md), but for its debts |
 | [Plans move ordinary copies, in groups](pulls.md) | current, but for steady strips: see [direct-strips.md](direct-strips.md) |
 | [Ranks pass steady strips themselves](direct-strips.md) | current |
+| [What a direct beat costs, and imports that go wrong](direct-beats.md) | current |
 | [A lean exchange](exchange.md) | replaced by [pulls.md](pulls.md) and [learning-plans.md](learning-plans.md), but for unmapping and scheduling |
 | [The ocean's halo exchange](halo-exchange.md) | replaced by [exchange.md](exchange.md) |
 | [Ranks in step, between machines](lock-step.md) | current |

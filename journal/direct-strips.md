@@ -68,7 +68,7 @@ That is 0.58 and 0.53 of MPI, where the aim was at least 0.7. The 1000 x 1000 st
 | 11 to 13 | 116 subcycles |
 | 4 | The sums: 1 until the second rank has their page, as each node reads its log first; 0.2 a rank; 0.7 for the last rank's barrier |
 
-**The wrong guess was that a subcycle would cost what the probe's did.** With four neighbours it does: 52 µs, of which about 30 compute. With eight, on 16 cores, it takes 82 to 92. No function of the kernel or the library stands out, and the cause has not been traced.
+**The wrong guess was that a subcycle would cost what the probe's did.** With four neighbours it does: 52 µs, of which about 30 compute. With eight, on 16 cores, it takes 82 to 92. [The time goes to calls on the page table](direct-beats.md).
 Not tried: reading the log in slices while the rank waits for a page, one record for `done` and `want`, copying straight from the writer's file, and sparing the minor fault on each reopened page.
 
 A sum of one float from Python no longer goes through NumPy, and takes 5.1 µs on 8 ranks where it took 9.3.

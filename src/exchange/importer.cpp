@@ -15,6 +15,10 @@ constexpr int suspect_ends = 3;
 /// program grows older. All ranks' do so together.
 constexpr std::uint64_t shortest_term = 32768;
 constexpr std::uint64_t longest_term = 262144;
+/// The strips that a program starts with are all imported within fewer.
+constexpr std::uint64_t settled_uses = 24;
+constexpr std::uint32_t review_beats = 16;
+constexpr std::uint64_t reviewed_for_a_new_page = 4;
 /// For one that follows another rank's, and ends with that.
 constexpr std::uint64_t never_expires = UINT64_MAX;
 
@@ -66,6 +70,7 @@ void Importer::divide(Learner& learner) {
   rest_.drop.clear();
   entrusted_.clear();
   candidates_.clear();
+  if (review_.beats != 0 && --review_.beats == 0) review_ = {};
   for (const Plan::Fetch& fetch : learner.plan().fetch) {
     split(fetch.run, [&](PageRun part, Imports::Import* import) {
       if (import == nullptr) {
@@ -74,6 +79,7 @@ void Importer::divide(Learner& learner) {
         return;
       }
       ++import->uses;
+      review(*import);
       entrusted_.push_back({part, fetch.when});
       if (!fetch.mapped) std::ranges::for_each(part.pages(), [&](PageId page) { learner.vouch(page); });
       // Only at the process's latest beat is it sure to have no use for the pages.
@@ -88,6 +94,12 @@ void Importer::divide(Learner& learner) {
   }
 }
 
+void Importer::review(Imports::Import& import) {
+  if (import.run.count > review_.pages || import.uses < settled_uses || import.expires_at == never_expires)
+    return;
+  if (std::exchange(import.expires_at, 0) != 0) review_.pages -= import.run.count;
+}
+
 void Importer::propose(const Plan::Fetch& fetch, Learner& learner) {
   for (const PageId page : fetch.run.pages()) {
     if (rests_.rests(page, learner.beats().name())) continue;
@@ -97,7 +109,9 @@ void Importer::propose(const Plan::Fetch& fetch, Learner& learner) {
     if (last != nullptr && last->run.end() == page && last->when == fetch.when && last->lesson == *lesson) {
       ++last->run.count;
     } else if (candidates_.size() < Roster::capacity) {
-      candidates_.push_back({{page}, fetch.when, *lesson});
+      const bool is_new =
+          !rests_.was_imported(page) && learner.beats().count() > settled_uses * learner.period(page);
+      candidates_.push_back({{page}, fetch.when, *lesson, is_new});
     }
   }
 }
@@ -106,8 +120,12 @@ void Importer::ask() {
   if (candidates_.empty()) return;
   const Roster* const roster = context_.ports.memory.roster(process_);
   if (roster == nullptr || roster->beat != own_beat_) return candidates_.clear();
-  for (const Candidate& one : candidates_)
+  std::uint64_t new_pages = 0;
+  for (const Candidate& one : candidates_) {
     imports_.ask(process_, one.run, {own_beat_ + 1, one.when}, one.lesson, expires_at_);
+    if (one.is_new && imports_.find(process_, {one.run.first}) != nullptr) new_pages += one.run.count;
+  }
+  if (new_pages != 0) review_ = {std::max(review_.pages, reviewed_for_a_new_page * new_pages), review_beats};
 }
 
 void Importer::follow(const Importer& other, Learner& learner) {

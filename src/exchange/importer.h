@@ -15,6 +15,7 @@ class ImportRests {
   [[nodiscard]] bool note_end(const Imports::Import& import);
   /// For each fetch of the page that could be an import.
   [[nodiscard]] bool rests(PageId page, std::uint64_t beat);
+  [[nodiscard]] bool was_imported(PageId page) const { return rests_.contains(page); }
 
  private:
   struct Rest {
@@ -47,12 +48,19 @@ class Importer {
     PageRun run;
     Gate when;
     Lesson lesson;
+    bool is_new = false;  ///< The program has run for many of its periods without it.
+  };
+  /// New strips may have replaced old ones, so some imports expire early: at most so many pages, so soon.
+  struct Review {
+    std::uint64_t pages = 0;
+    std::uint32_t beats = 0;
   };
 
   /// Calls `visit(part, import)` for each part of the run. The import is null where there is none.
   template <class Visit>
   void split(PageRun run, Visit visit);
   void propose(const Plan::Fetch& fetch, Learner& learner);
+  void review(Imports::Import& import);
 
   Context& context_;
   Imports& imports_;
@@ -63,6 +71,7 @@ class Importer {
   std::vector<Candidate> candidates_;
   std::uint64_t own_beat_ = 0;  ///< The process's name for the beat of those.
   std::uint64_t expires_at_ = 0;
+  Review review_;
 };
 
 }  // namespace fdsm

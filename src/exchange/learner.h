@@ -56,6 +56,8 @@ class Learner {
   [[nodiscard]] bool has_loaded(PageId page) const { return copies_.contains(page); }
   /// Only for a page that it has loaded.
   [[nodiscard]] bool has_tried(PageId page) const { return copies_.at(page).tried; }
+  /// Likewise.
+  [[nodiscard]] std::uint32_t period(PageId page) { return timetable_of(copies_.at(page)).period(page); }
   [[nodiscard]] bool plans_for(PageId page) const;
   [[nodiscard]] const Plan& plan() const { return proposed_; }
   /// What the mailboxes of the present round are expected to bring.

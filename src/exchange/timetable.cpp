@@ -39,6 +39,11 @@ void Timetable::teach(PageId page, Lesson& lesson) const {
   }
 }
 
+std::uint32_t Timetable::period(PageId page) const {
+  const auto found = entries_.find(page);
+  return found != entries_.end() ? found->second.next.value_or(Expectation{}).gap : 0;
+}
+
 void Timetable::adopt(PageId page, const Lesson& lesson) {
   Entry& entry = entries_[page] = {.next = Expectation{.presumed = true}};
   for (const auto& [after, site, visits] : std::span{lesson.cues}.first(lesson.cue_count))

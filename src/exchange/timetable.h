@@ -41,6 +41,8 @@ class Timetable {
   /// False if the beats with those counts are known to be at different sites.
   [[nodiscard]] bool alike(std::uint64_t earlier, std::uint64_t later) const;
   [[nodiscard]] bool expects(PageId page) { return expected_now(page) != nullptr; }
+  /// Beats from its last use to the next beat, if it is expected after that. Otherwise zero.
+  [[nodiscard]] std::uint32_t period(PageId page) const;
   /// Fetching it for this beat has not spared a fault.
   void refute(PageId page);
   /// Its next use is to teach nothing.

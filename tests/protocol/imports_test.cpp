@@ -173,6 +173,24 @@ TEST_F(DirectStrips, AreImportedAgainOnceTheyAreUsedHalfAsOften) {
   EXPECT_EQ(counters().pages_imported, before.pages_imported + 20);
 }
 
+TEST_F(DirectStrips, AreNoLongerSentOnceOthersHaveTakenTheirPlace) {
+  const Address other{PageId{9}, 0};
+  const auto other_step = [&](std::uint64_t value) {
+    writer().touch(other.page, Access::write).then([=, this](const Mapped&) {
+      writer().store(other, value);
+    });
+    story.wait(20ms);
+    beat(1);
+    ASSERT_TRUE(story.finish(story.begin(reader().touch(other.page, Access::read))));
+    beat(2);
+  };
+  for (std::uint64_t value = 20; value < 60; ++value) step(value);
+  for (std::uint64_t value = 60; value < 100; ++value) other_step(value);
+  const std::uint64_t before = counters().pages_imported;
+  other_step(100);
+  EXPECT_EQ(counters().pages_imported, before + 1);
+}
+
 TEST_F(DirectStrips, APausedReaderDoesNotHoldItsWriterUp) {
   store_and_send(20);
   reader().pause();
