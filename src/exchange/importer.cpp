@@ -70,7 +70,7 @@ void Importer::divide(Learner& learner) {
   rest_.drop.clear();
   entrusted_.clear();
   candidates_.clear();
-  if (review_.beats != 0 && --review_.beats == 0) review_ = {};
+  review_ = review_.beats > 1 ? Review{review_.pages, review_.beats - 1} : Review{};
   for (const Plan::Fetch& fetch : learner.plan().fetch) {
     split(fetch.run, [&](PageRun part, Imports::Import* import) {
       if (import == nullptr) {
