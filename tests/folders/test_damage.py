@@ -93,9 +93,14 @@ class Damage(UserTest):
         ringed = [(log, at) for log, at in self.copies() if log.read_bytes()[8:16] == b"\xff" * 8]
         self.assertTrue(ringed)
         log, at = ringed[0]
-        # As after a power cut.
-        log.with_name("outline").write_bytes(outlines[log.with_name("outline")])
-        self.flip([(log, 0)], at + PAGE)
+        # A power cut takes the outline back to its last sync, which is where the ring began again. That is
+        # the start, unless the node was slow.
+        first_sketch = log.read_bytes()[24:88]
+        outline = log.with_name("outline")
+        synced = outline.read_bytes().index(first_sketch)
+        outline.write_bytes(outline.read_bytes()[:synced] + outlines[outline][synced:])
+        its_frame = int.from_bytes(first_sketch[24:32], "little")
+        self.flip([(log, 0)], max(at, its_frame) + PAGE)
         with cluster(self.dir):
             self.use(f"assert block.read({OFFSET}, {PAGE}) == {DATA}")
         self.assertFalse(log.with_name("log.damaged").exists())
