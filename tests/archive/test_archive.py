@@ -10,7 +10,6 @@ import sys
 import unittest
 from pathlib import Path
 
-import fdsm
 import numpy
 
 from user import BUILD, FDSM, SOURCE, Background, attempt, cluster, run
@@ -41,6 +40,13 @@ while not block.allreduce(numpy.array([step >= int(open("last").read())], "i8"))
 block.checkpoint_wait()
 """
 FOR_EVER = 10**9
+
+
+def reader():
+    """Imported late, since Python cannot load a library with sanitizers, and `Ocean` runs with them."""
+    import fdsm
+
+    return fdsm.archive
 
 
 class ArchiveTest(HostsTest):
@@ -89,9 +95,9 @@ class ArchiveTest(HostsTest):
 
     def assert_all_whole(self):
         run(FDSM, "archive", "--verify", self.archive)
-        self.assertEqual(fdsm.archive.steps(self.archive), self.listed())
+        self.assertEqual(reader().steps(self.archive), self.listed())
         for step in self.listed():
-            copy = fdsm.archive.open_copy(self.archive, step)
+            copy = reader().open_copy(self.archive, step)
             self.assertEqual(list(copy), ["sea", "ic\xe9 100%"])
             self.assertTrue((copy["sea"].ravel() == step * numpy.arange(240 * 300)).all())
             self.assertEqual(copy["ic\xe9 100%"].sum(), 512 * (step % 2))
@@ -301,8 +307,8 @@ class Damage(ArchiveTest):
         status, listing = attempt(FDSM, "archive", "--verify", self.archive)
         self.assertEqual((status, steps("the copy of step", listing)), (1, [2, 3, 4, 5, 6]), listing)
         for step in range(2, 7):
-            with self.assertRaises(fdsm.archive.Damaged):
-                dict(fdsm.archive.open_copy(self.archive, step))
+            with self.assertRaises(reader().Damaged):
+                dict(reader().open_copy(self.archive, step))
         self.wipe()
         self.assert_refused("step 5 is damaged", "--from", 5)
         output = self.assert_runs(1, 1, "--continue")
