@@ -24,3 +24,7 @@ The first two were not measured apart, and [groups](keeper-groups.md) came with 
 No lease is cut short, and an ignored recall is a lost message, so no promise depends on these rules.
 
 *Wrong guess:* that a verdict could wait until a lease had run out. A crowded shard's reset begins when a writer fades, half a second sooner, and a step took 2.4 s.
+
+*Wrong guess:* that an ignored recall always ends with another keeper taking over. A spare that knew itself suspect ignored its own, while three keepers that had restarted followed it.
+That reset needed all five, so the shard stood still for as long as the suspicion lasted, up to 48 leases (seed 388545444595).
+A node now heeds its own recall. A keeper that ignores another's needs no such rule: the writers' releases make it take over.

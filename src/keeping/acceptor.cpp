@@ -44,8 +44,9 @@ void Keeper::on(Peer from, const msg::Recall& recall) {
   directory_.learn(recall.shard, recall.view);
   KeptShard& kept = shard(recall.shard);
   const bool repeated = recall.generation == kept.promised && from == kept.steward;
-  // The shard would stand still for as long as each phase took to cross its link.
-  if (!repeated && does_without(recall.shard, from.node)) return;
+  // The shard would stand still for as long as each phase took to cross its link. But a node
+  // heeds itself: the others may be following it, and it cannot take over from itself.
+  if (!repeated && from.node != context_.self.node && does_without(recall.shard, from.node)) return;
   // A steward that has missed a view could bring back keepers that were replaced.
   const bool behind = directory_.view(recall.shard).generation > recall.view.generation;
   if (!repeated && (behind || recall.generation <= kept.promised)) {

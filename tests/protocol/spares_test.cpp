@@ -60,5 +60,42 @@ TEST(Spares, OneThatWasMissedIsNoLongerHeededAsASteward) {
   EXPECT_TRUE(story.cluster().becomes_whole(keepers[1], 3s));
 }
 
+// Keepers that restart forget whom they suspected, and their reset needs all five.
+TEST(Spares, OneThatWasMissedDoesNotHoldUpKeepersThatFollowIt) {
+  for (const std::size_t restarts : {3, 4}) {
+    SCOPED_TRACE(restarts);
+    SpareStory story;
+    const std::vector<NodeId> keepers = story.keepers();
+    const NodeId missed = keepers[4];
+    ASSERT_EQ(story.outcome(story.attach(missed).call(call::Lock{{LockSpace::control, 7}})), Outcome::ok);
+    const Generation before = story.view().generation;
+    story.lose([&](NodeId from, NodeId to, const Batch&) { return from == missed && to == keepers[1]; });
+    ASSERT_TRUE(story.wait_until([&] { return story.view().generation != before; }, 20s));
+    story.lose_nothing();
+    ASSERT_TRUE(story.cluster().becomes_whole(keepers[0], 10s));
+
+    // It alone misses a writer, and only keepers that have restarted hear of its reset.
+    const Call lock = call::Lock{{LockSpace::control, 8}};
+    ASSERT_EQ(story.outcome(story.attach(story.spare).call(lock)), Outcome::ok);
+    bool recalls = false;
+    std::set<NodeId> restarted;
+    story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+      if (from != missed) return from == story.spare && to == missed;
+      recalls = recalls || carries<msg::Recall>(batch);
+      return carries<msg::Complain>(batch) || (carries<msg::Recall>(batch) && !restarted.contains(to));
+    });
+    ASSERT_TRUE(story.wait_until([&] { return recalls; }, 20s));
+    // One at a time, or it would give up.
+    for (const NodeId node : std::span(keepers).first(restarts)) {
+      story.host(node).crash();
+      story.host(node).start();
+      restarted.insert(node);
+      story.wait(Story::lease / 8);
+    }
+    story.lose_nothing();
+    EXPECT_TRUE(story.cluster().becomes_whole(keepers[0], 4 * Story::lease));
+  }
+}
+
 }  // namespace
 }  // namespace fdsm::sim
