@@ -179,20 +179,22 @@ int fdsm_checkpoint_wait(fdsm_t* dsm) {
 int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
   if (const int flushed = with_attachment(dsm, PrivateState::before_restore); flushed != FDSM_OK)
     return flushed;
+  std::uint64_t restored_step = 0;
   const int code = as_participant(dsm, [&](Attachment& self, job::Participant& participant) {
     flushing::watch_runtimes();
     const auto restored = participant.restore(self.timeout());
     if (restored) show_step(self, *restored);
+    restored_step = restored.value_or(0);
     if (restored && step != nullptr) *step = *restored;
     return restored;
   });
   if (code != FDSM_OK) return code;
-  return with_attachment(dsm, [](Attachment& self) {
+  return with_attachment(dsm, [&](Attachment& self) {
     int last_failure = FDSM_OK;
     Listing::visit_all([&](Attachment& handle) {
       if (const int result = handle.tiles.after_restore(handle); result != FDSM_OK) last_failure = result;
     });
-    const int put_back = PrivateState::put_all_back(self);
+    const int put_back = PrivateState::put_all_back(self, restored_step);
     return put_back != FDSM_OK ? put_back : last_failure;
   });
 }

@@ -18,6 +18,21 @@ constinit std::mutex private_state_mutex;
 
 /// A rank's process lives for one attempt, so this outlasts its handles.
 constinit bool rank_has_restored = false;
+constinit std::uint64_t step_last_restored = 0;
+/// Until then, checkpoints need not look for values to carry.
+constinit bool has_met_reserve = false;
+/// From a restore until the first use of its store.
+constinit std::optional<ClusterName> cluster_with_unmarked_values;
+
+void note_restore(Attachment& caller, std::uint64_t step) {
+  const std::lock_guard lock{private_state_mutex};
+  step_last_restored = step;
+  cluster_with_unmarked_values = caller.link->cluster_name();
+  if (has_met_reserve) return;
+  const Caller::Whole whole{*caller.link, caller.timeout()};
+  const auto reserve = Reserve::open(caller);
+  has_met_reserve = reserve ? reserve->bytes() != 0 : reserve.error().code != FDSM_INVALID;
+}
 
 int refuse_unrestored() {
   return fail(
@@ -30,15 +45,21 @@ int flush_before_cutting() {
   return flushed ? int{FDSM_OK} : fail(Outcome::invalid, flushed.error().message);
 }
 
+Checked<void> refuse_stale(std::uint64_t step, const RankStore::Entry& saved) {
+  return arrays::refuse(
+      "the checkpoint of step " + std::to_string(step) + " has variable '" + saved.name.data() +
+      "' as it was at step " + std::to_string(saved.step) +
+      "; to drop that value, end its protection after fdsm_restore and only then protect it, "
+      "or else start over with --fresh");
+}
+
 /// A checkpoint that another program or a load has taken may have no value, or an old one.
 Checked<void> check_taken_at(std::uint64_t step, const RankStore& store, const std::string& name) {
   const RankStore::Entry* saved = store.value_of(name);
   if (saved != nullptr ? saved->step == step : step == 0 || store.is_retired(name)) return {};
-  const std::string flaw =
-      saved != nullptr ? " has variable '" + name + "' as it was at step " + std::to_string(saved->step)
-                       : " lacks variable '" + name + "'";
-  return arrays::refuse("the checkpoint of step " + std::to_string(step) + flaw +
-                        "; to accept that, protect it after fdsm_restore, or else start over with --fresh");
+  if (saved != nullptr) return refuse_stale(step, *saved);
+  return arrays::refuse("the checkpoint of step " + std::to_string(step) + " lacks variable '" + name +
+                        "'; to accept that, protect it after fdsm_restore, or else start over with --fresh");
 }
 
 }  // namespace
@@ -59,6 +80,11 @@ int PrivateState::with_store(Attachment& self, const Use& use) {
   if (!reserve) return arrays::report(reserve.error());
   auto store = RankStore::open(*reserve, static_cast<std::uint32_t>(self.place->rank));
   if (!store) return arrays::report(store.error());
+  has_met_reserve = true;
+  if (cluster_with_unmarked_values == self.link->cluster_name()) {
+    store->mark_stale(step_last_restored);
+    cluster_with_unmarked_values.reset();
+  }
   const Checked<void> used = use(*reserve, *store);
   const Checked<void> written = store->write_table();
   return !used ? arrays::report(used.error()) : !written ? arrays::report(written.error()) : FDSM_OK;
@@ -89,6 +115,9 @@ int PrivateState::put_back(Attachment& self, const Variables& variables, std::sp
     if (!variables.empty()) ARRAYS_TRY(reserve.check_rank_count());
     for (const auto& [name, memory] : variables) {
       if (in_restore && early_names_.contains(name)) ARRAYS_TRY(check_taken_at(job->step, store, name));
+      if (const RankStore::Entry* saved = store.value_of(name);
+          saved != nullptr && saved->carried_to == RankStore::Entry::stale && saved->step != job->step)
+        return refuse_stale(job->step, *saved);
     }
     ARRAYS_TRY(make_room(reserve, store, variables, files));
     for (const auto& [name, memory] : variables) {
@@ -98,6 +127,10 @@ int PrivateState::put_back(Attachment& self, const Variables& variables, std::sp
         std::ranges::copy(first->second, memory.begin());
       } else {
         first_values_.try_emplace(name, memory.begin(), memory.end());
+        if (!in_restore && step_last_restored != 0 && !ended_names_.contains(name)) {
+          say("the checkpoint of step " + std::to_string(step_last_restored) + " lacks variable '" + name,
+              "' of rank " + std::to_string(self.place->rank), ", so it keeps its first values");
+        }
       }
     }
     for (KeptFile& file : files) ARRAYS_TRY(file.put_back(self, reserve, *job));
@@ -140,6 +173,7 @@ int PrivateState::release(Attachment& self, const std::string& name) {
   const std::lock_guard lock{private_state_mutex};
   variables_.erase(name);
   first_values_.erase(name);
+  ended_names_.insert(name);
   if (stage_ == Stage::registering || stage_ == Stage::refused) return early_names_.erase(name), FDSM_OK;
   return with_store(self, [&](Reserve&, RankStore& store) {
     return early_names_.contains(name) ? store.retire(name) : store.drop(name);
@@ -166,7 +200,22 @@ int PrivateState::keep_file(Attachment& self, const char* path) {
   return FDSM_OK;
 }
 
+int PrivateState::carry_unprotected(Attachment& caller, std::uint64_t step) {
+  if (const std::lock_guard lock{private_state_mutex}; !has_met_reserve) return FDSM_OK;
+  std::set<std::string> names;
+  std::ignore = visit_all(caller, [&](PrivateState& state) {
+    for (const auto& [name, memory] : state.variables_) names.insert(name);
+    return FDSM_OK;
+  });
+  const std::lock_guard lock{private_state_mutex};
+  return with_store(caller, [&](Reserve& reserve, RankStore& store) {
+    // Those of another rank count are not this rank's.
+    return reserve.check_rank_count() ? store.carry_all_but(names, step) : Checked<void>{};
+  });
+}
+
 int PrivateState::take_all(Attachment& caller, std::uint64_t step) {
+  if (const int code = carry_unprotected(caller, step); code != FDSM_OK) return code;
   return visit_all(caller, [&](PrivateState& state) -> int {
     if (state.stage_ == Stage::refused) return refuse_unrestored();
     if (state.stage_ == Stage::registering) state.stage_ = Stage::checkpointed;
@@ -192,7 +241,8 @@ int PrivateState::before_restore(Attachment& caller) {
       caller, [](PrivateState& state) { return state.files_.empty() ? FDSM_OK : flush_before_cutting(); });
 }
 
-int PrivateState::put_all_back(Attachment& caller) {
+int PrivateState::put_all_back(Attachment& caller, std::uint64_t step) {
+  note_restore(caller, step);
   return visit_all(caller, [&](PrivateState& state) {
     const int code = state.empty() ? FDSM_OK : state.put_back(caller, state.variables_, state.files_, true);
     state.stage_ = code == FDSM_OK ? Stage::restored : Stage::refused;

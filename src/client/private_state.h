@@ -23,7 +23,7 @@ class PrivateState {
   static void note_checkpoint(Attachment& caller);
   /// A rank must not flush old lines into a file that another has just cut.
   [[nodiscard]] static int before_restore(Attachment& caller);
-  [[nodiscard]] static int put_all_back(Attachment& caller);
+  [[nodiscard]] static int put_all_back(Attachment& caller, std::uint64_t step);
 
  private:
   enum class Stage : std::uint8_t {
@@ -40,6 +40,7 @@ class PrivateState {
   [[nodiscard]] static int with_store(Attachment& self, const Use& use);
   [[nodiscard]] static arrays::Checked<void> make_room(Reserve& reserve, RankStore& store,
                                                        const Variables& variables, std::span<KeptFile> files);
+  [[nodiscard]] static int carry_unprotected(Attachment& caller, std::uint64_t step);
   /// For a handle that was attached after the process's restore.
   void catch_up(Attachment& self);
   [[nodiscard]] int put_back(Attachment& self, const Variables& variables, std::span<KeptFile> files,
@@ -49,6 +50,8 @@ class PrivateState {
   Variables variables_;
   /// Protected before the restore. The next attempt's will need them, even if their protection has ended.
   std::set<std::string> early_names_;
+  /// Whose protection has been ended, so that it is no news if they have no value.
+  std::set<std::string> ended_names_;
   /// Of variables that no checkpoint has yet, in case a restore comes before one.
   std::map<std::string, std::vector<std::byte>> first_values_;
   std::vector<KeptFile> files_;

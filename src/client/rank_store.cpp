@@ -4,9 +4,16 @@ namespace fdsm {
 namespace {
 
 using arrays::Checked;
-static_assert(sizeof(RankStore::Entry) == 104 && std::has_unique_object_representations_v<RankStore::Entry>);
+static_assert(sizeof(RankStore::Entry) == 112 && std::has_unique_object_representations_v<RankStore::Entry>);
 
 bool is_free_room(const RankStore::Entry& entry) { return entry.name[0] == '\0'; }
+
+Checked<void> check_intact(Reserve& reserve, const RankStore::Entry& entry) {
+  const auto checksum = reserve.checksum(entry.at, entry.bytes);
+  ARRAYS_TRY(checksum);
+  if (*checksum != entry.checksum) return reserve.overwritten();
+  return {};
+}
 
 }  // namespace
 
@@ -41,9 +48,7 @@ const RankStore::Entry* RankStore::value_of(std::string_view name) const {
 }
 
 Checked<void> RankStore::get(const Entry& entry, void* to) const {
-  const auto checksum = reserve_->checksum(entry.at, entry.bytes);
-  ARRAYS_TRY(checksum);
-  if (*checksum != entry.checksum) return reserve_->overwritten();
+  ARRAYS_TRY(check_intact(*reserve_, entry));
   return reserve_->load(entry.at, {static_cast<std::byte*>(to), entry.bytes}).map([](std::uint64_t) {});
 }
 
@@ -105,7 +110,7 @@ Checked<void> RankStore::put(std::string_view name, const void* from, std::uint6
       .map([&](std::uint64_t checksum) {
         entry.checksum = checksum;
         entry.has_value = 1;
-        entry.step = step;
+        entry.step = entry.carried_to = step;
       });
 }
 
@@ -126,6 +131,21 @@ Checked<void> RankStore::retire(std::string_view name) {
 bool RankStore::is_retired(std::string_view name) const {
   const std::size_t index = index_of(name);
   return index < entries_.size() && entries_[index].has_value == 0 && entries_[index].bytes == 0;
+}
+
+Checked<void> RankStore::carry_all_but(const std::set<std::string>& names, std::uint64_t step) {
+  for (Entry& entry : entries_) {
+    if (entry.has_value == 0 || names.contains(entry.name.data())) continue;
+    ARRAYS_TRY(check_intact(*reserve_, entry));
+    if (entry.carried_to != Entry::stale) entry.carried_to = step;
+  }
+  return {};
+}
+
+void RankStore::mark_stale(std::uint64_t restored_step) {
+  for (Entry& entry : entries_) {
+    if (entry.has_value != 0 && entry.carried_to != restored_step) entry.carried_to = Entry::stale;
+  }
 }
 
 Checked<void> RankStore::write_table() {

@@ -1,6 +1,8 @@
 // One rank's named values in the reserve. Its table lies there too, so a restore puts both back.
 #pragma once
 
+#include <set>
+
 #include "client/reserve.h"
 
 namespace fdsm {
@@ -10,12 +12,16 @@ class RankStore {
  public:
   /// The stored form. One with no name is free room, which holds zeros.
   struct Entry {
+    static constexpr std::uint64_t stale = UINT64_MAX;
+
     std::array<char, FDSM_NAME_MAX + 1> name{};
     std::uint64_t at = 0;
     std::uint64_t bytes = 0;
     std::uint64_t checksum = 0;
     std::uint64_t has_value = 0;
     std::uint64_t step = 0;  ///< At which it was put.
+    /// The last step of the rank's own checkpoints since then, or `stale` once another's has been restored.
+    std::uint64_t carried_to = 0;
   };
   struct Wish {
     std::string_view name;
@@ -38,6 +44,9 @@ class RankStore {
   /// Drops the value and keeps the name, which then has no room.
   [[nodiscard]] arrays::Checked<void> retire(std::string_view name);
   [[nodiscard]] bool is_retired(std::string_view name) const;
+  /// Keeps the values that this checkpoint will not put. Refuses if one has been overwritten.
+  [[nodiscard]] arrays::Checked<void> carry_all_but(const std::set<std::string>& names, std::uint64_t step);
+  void mark_stale(std::uint64_t restored_step);
   /// Also after a change that has failed.
   [[nodiscard]] arrays::Checked<void> write_table();
 

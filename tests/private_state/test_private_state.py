@@ -9,6 +9,7 @@ import textwrap
 import time
 import unittest
 
+from known_issue import known_issue
 from user import BUILD, FDSM, SOURCE, Background, attempt, cluster, python_on, run
 
 sys.path.append(str(SOURCE / "tests" / "launch"))
@@ -95,6 +96,7 @@ class Variables(ScriptTest):
         self.job(new, "--resume")
         late = "block.restore(); block.protect('u', u := numpy.zeros(3000 + rank)); assert all(u == rank + 1)"
         self.job(late, "--resume")
+        self.job("block.restore(); block.checkpoint(7); block.checkpoint(8); " + late, "--resume")
 
     def test_a_value_of_another_step_than_the_blocks_is_refused(self):
         self.job(self.SAVE)
@@ -102,6 +104,26 @@ class Variables(ScriptTest):
             self.assertEqual(process.finish(), (0, ""))
         early = "block.protect('u', u := numpy.zeros(3000 + rank)); print(refusal(block.restore), any(u))"
         self.assertRegex(self.job(early, "--resume"), "step 9 has variable 'u' as it was at step 5.* False")
+        late = """
+            step = block.restore(); u = numpy.zeros(3000 + rank)
+            for step in step + 1, step + 2:
+                assert "as it was at step 5" in refusal(block.protect, "u", u) and not any(u)
+                block.checkpoint(step)
+            if step == 11:
+                die()
+            block.unprotect("u"); block.protect("u", u)
+            assert not any(u)
+            """
+        self.job(late, "--resume")
+
+    def test_a_name_that_is_missed_after_the_restore_is_mentioned_once(self):
+        code = """
+            block.checkpoint(block.restore() + 1)
+            for size in 1, 2:
+                block.protect("v", bytearray(size)); block.unprotect("v")
+            """
+        self.assertNotIn("lacks", self.job(code))
+        self.assertEqual(self.job(code, "--resume").count("step 1 lacks variable 'v'"), 2)
 
     def test_a_name_whose_protection_has_ended_is_not_missed(self):
         self.job(
@@ -276,6 +298,41 @@ class Room(ScriptTest):
         )
         full = "raw = block.map(); block.restore(); raw[-9] = 1; refusal(block.protect, 'u', bytearray(1))"
         self.job(full + "; assert raw[-(1 << 20) :].sum() == 1", "--fresh", ranks=1)
+
+    def test_a_store_to_a_carried_copy_refuses_the_checkpoint(self):
+        self.job("block.protect('u', numpy.full(9, 1.5)); block.restore(); block.checkpoint(1)", ranks=1)
+        code = """
+            cells = block.map().view("f8"); block.restore()
+            cells[cells == 1.5] = 7
+            assert "block's end" in refusal(block.checkpoint, 2)
+            assert block.restore() == 1
+            block.protect("u", u := numpy.zeros(9))
+            assert all(u == 1.5)
+            """
+        self.job(code, "--resume", ranks=1)
+
+    def test_a_store_to_a_copy_that_another_rank_has_just_taken(self):
+        output = self.job(
+            """
+            import contextlib
+            end = block.map()[-(1 << 20) :].view("u8"); step, value = 123_456_789, 987_654_321
+            if rank == 0:
+                block.protect("u", numpy.full(9, value, "u8"))
+            block.restore()
+            if rank == 1:
+                while step not in end:  # The table is written last.
+                    pass
+                end[end == value] = 7
+            with contextlib.suppress(fdsm.Invalid):
+                block.checkpoint(step)
+            try:
+                block.restore()
+            except fdsm.Invalid as error:
+                print("lost:", error)
+            """
+        )
+        with known_issue("store-to-taken-copy"):
+            self.assertNotIn("lost:", output)
 
     def test_a_store_to_the_last_page_leaves_no_checkpoint_that_cannot_be_restored(self):
         self.job(
