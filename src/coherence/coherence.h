@@ -55,7 +55,7 @@ class Coherence final : public Occupant {
 
   void on(Peer from, msg::Request request);
   void on(Peer from, msg::Copy copy);
-  void on(Peer from, msg::Relay relay);
+  void on(Peer from, const msg::Relay& relay);
   void on(Peer from, msg::Reclaim reclaim);
   void on(Peer from, const msg::Reclaimed& answer);
   void on(Peer from, msg::Regain regain);
