@@ -104,3 +104,8 @@ Computed from those parts, for five minutes with a kill a minute.
 
 The pacer is unchanged. It takes the time until the commit for the cost, and the time until the last checkpoint for a failure's. The waste is flat around Young's gap: either may be out twofold for 6% more waste.
 With no failure, 0.255 s in 15 to 20 is 1.3 to 1.7%, and falls as the job runs on.
+
+## The whole run, after those fixes
+
+`long-kills --length 255` at 3cb2e63, three runs on an idle machine with four kills each: 70,500, 72,800 and 73,300 steps an hour. One run of MPI made 142,600, with the same digest. That is 0.51, against a floor of 0.55.
+The median step took 41 to 43 ms against MPI's 25, and 15 to 17% of the time was lost beside it. edec0f8 had made 49,600, or 0.36, with a median step of 62 ms, but not in turns with these.
