@@ -28,3 +28,6 @@ No lease is cut short, and an ignored recall is a lost message, so no promise de
 *Wrong guess:* that an ignored recall always ends with another keeper taking over. A spare that knew itself suspect ignored its own, while three keepers that had restarted followed it.
 That reset needed all five, so the shard stood still for as long as the suspicion lasted, up to 48 leases (seed 388545444595).
 A node now heeds its own recall. A keeper that ignores another's needs no such rule: the writers' releases make it take over.
+
+*That was a wrong guess.* In seed 305274884084 at f0aeedc, two stewards took turns at one reset, and each was ignored by a keeper whose answer it needed.
+So a keeper does without a suspect only until the shard has stood still for two leases.

@@ -35,7 +35,11 @@ bool Keeper::does_without(ShardId shard, NodeId node) const {
   const auto at_hand = [&](const Seat& seat) {
     return links_.can_keep(seat.node) && !links_.suspect(seat.node);
   };
-  return links_.suspect(node) && counts(shard) &&
+  if (!links_.suspect(node) || !counts(shard)) return false;
+  // After restarts a reset may need all five, and keepers may suspect each other's stewards.
+  const bool stuck =
+      !serving(shard) && context_.now > shards_.at(shard).promised_at + 2 * context_.settings.lease;
+  return !stuck &&
          std::cmp_greater_equal(std::ranges::count_if(directory_.view(shard).seats, at_hand), quorum);
 }
 
