@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 
 #include <climits>
-#include <set>
+#include <condition_variable>
+#include <random>
 #include <sstream>
 
 #include "config/disks.h"
+#include "node/fresh_files.h"
+#include "system/clock.h"
 #include "system/files.h"
 #include "system/text.h"
 #include "transport/observer.h"
@@ -14,28 +17,40 @@
 namespace fdsm {
 namespace {
 
+constexpr Duration folder_lease = std::chrono::seconds{10};
+constexpr Duration look_pause = std::chrono::milliseconds{50};
+/// A lease gets this name when it is ended, until its holder's descriptors lead nowhere.
+constexpr const char* ended_lease = "lease.ended";
+
 /// The entry with the highest number names the holder, or is empty once that has let go.
 struct DataHolder {
   std::string machine;
   std::string address;
   std::uint16_t port = 0;
+  std::string lease;
 };
 
-Result<std::set<std::uint64_t>> entries_in(const std::filesystem::path& holders) {
-  std::set<std::uint64_t> numbers{0};
+Result<std::vector<std::filesystem::path>> files_in(const std::filesystem::path& holders) {
+  std::vector<std::filesystem::path> files;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry{holders, error}, end; entry != end; entry.increment(error)) {
-    const std::filesystem::path name = entry->path().filename();
-    if (!name.has_extension()) numbers.insert(std::strtoull(name.c_str(), nullptr, 10));
-  }
+  for (std::filesystem::directory_iterator entry{holders, error}, end; entry != end; entry.increment(error))
+    files.push_back(*entry);
   if (error) return fail_errno("cannot read " + holders.string(), error.value());
-  return numbers;
+  return files;
 }
 
-// Silence proves nothing: the holder may be paused, or cut off from us but not from the file server.
-bool has_ended(const DataHolder& last, const DataHolder& self, ClusterConfig config, NodeId node,
-               const ClusterKey& key) {
-  if (last.machine == self.machine && last.address == self.address) return true;  // We have its file lock.
+std::uint64_t last_entry(const std::vector<std::filesystem::path>& files) {
+  std::uint64_t last = 0;
+  for (const std::filesystem::path& file : files) {
+    if (!file.has_extension())
+      last = std::max<std::uint64_t>(last, std::strtoull(file.filename().c_str(), nullptr, 10));
+  }
+  return last;
+}
+
+// A firewall may refuse too, so this is no proof. It spares a holder that is only paused or cut off.
+bool seems_ended(const DataHolder& last, const DataHolder& self, ClusterConfig config, NodeId node,
+                 const ClusterKey& key) {
   const bool loopback =
       last.address.starts_with("127.") || last.address == "::1" || last.address == "localhost";
   if (loopback && last.machine != self.machine) return false;
@@ -44,6 +59,19 @@ bool has_ended(const DataHolder& last, const DataHolder& self, ClusterConfig con
   const auto reports =
       observe(config, key, {}, std::chrono::seconds{2}, [node](NodeId asked) { return asked == node; });
   return reports && !(*reports)[raw(node)] && (*reports)[raw(node)].error().code == ECONNREFUSED;
+}
+
+// The file server orders our rename() and the holder's, whatever either host has cached. If ours finds the
+// name that we saw, the lease has run out and cannot be renewed. So have those that the node gave as a
+// keeper.
+bool end_lease(const DataHolder& last, const std::vector<std::filesystem::path>& files, Duration lease) {
+  const auto seen = std::ranges::find_if(files, [&](const auto& file) { return file.stem() == last.lease; });
+  if (seen == files.end()) return false;
+  const Time end = boot_time() + folder_lease + folder_lease / 32 + 2 * lease;
+  for (; boot_time() < end; std::this_thread::sleep_for(look_pause)) {
+    if (::access(seen->c_str(), F_OK) != 0) return false;
+  }
+  return ::rename(seen->c_str(), (seen->parent_path() / ended_lease).c_str()) == 0;
 }
 
 }  // namespace
@@ -56,16 +84,21 @@ Result<std::unique_ptr<DataLock>> DataLock::take(const ClusterFolder& folder, co
   FDSM_TRY(make_private_folder(holders));
   std::array<char, HOST_NAME_MAX + 1> machine{};
   ::gethostname(machine.data(), HOST_NAME_MAX);
-  const DataHolder self{machine.data(), config.hosts[raw(node)].address, config.hosts[raw(node)].port};
-  const std::string own = fmt::format("{} {} {}\n", self.machine, self.address, self.port);
+  std::random_device random;
+  const DataHolder self{machine.data(), config.hosts[raw(node)].address, config.hosts[raw(node)].port,
+                        fmt::format("lease-{:08x}{:08x}", random(), random())};
+  const std::string own = fmt::format("{} {} {} {}\n", self.machine, self.address, self.port, self.lease);
 
-  const auto before = entries_in(holders);
+  const auto before = files_in(holders);
   FDSM_TRY(before);
-  const std::uint64_t number = *before->rbegin() + 1;
+  const std::uint64_t number = last_entry(*before) + 1;
   const auto text = number == 1 ? Result<std::string>{} : read_file(entry(number - 1));
   FDSM_TRY(text);
-  if (DataHolder last; std::istringstream{*text} >> last.machine >> last.address >> last.port &&
-                       !has_ended(last, self, config, node, key)) {
+  DataHolder last;
+  std::istringstream{*text} >> last.machine >> last.address >> last.port >> last.lease;
+  const bool ours = last.machine == self.machine && last.address == self.address;  // We have its file lock.
+  if (!text->empty() && !ours &&
+      !(seems_ended(last, self, config, node, key) && end_lease(last, *before, config.lease))) {
     return fail(fmt::format(
         "node {} may still run on {} ({}), and this file system's locks do not reach other hosts. If it is "
         "certain to have stopped, remove {}",
@@ -73,14 +106,61 @@ Result<std::unique_ptr<DataLock>> DataLock::take(const ClusterFolder& folder, co
   }
   FDSM_TRY(write_private_file(entry(number), own, IfExists::keep));
   // A taker that was slow may have got a number that a later holder has cleared away.
-  const auto after = entries_in(holders);
+  const auto after = files_in(holders);
   FDSM_TRY(after);
-  if (read_file(entry(number)) != own || *after->rbegin() != number)
+  if (read_file(entry(number)) != own || last_entry(*after) != number)
     return fail(fmt::format("another host has just started node {}", raw(node)));
-  for (const std::uint64_t old : *before) ::unlink(entry(old).c_str());
-  return std::make_unique<DataLock>(entry(number));
+  if (const std::filesystem::path ended = holders / ended_lease; std::ranges::count(*after, ended) != 0) {
+    FDSM_TRY(replace_by_copies(folder.data(node)));
+    ::unlink(ended.c_str());
+  }
+  for (const std::filesystem::path& old : *before) ::unlink(old.c_str());
+  return std::make_unique<DataLock>(entry(number), holders / (self.lease + ".0"));
 }
 
-DataLock::~DataLock() { std::ignore = ::truncate(entry_.c_str(), 0); }
+Result<> DataLock::begin_lease() {
+  until_ = boot_time() + folder_lease;
+  if (!Fd{::open(lease_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)})
+    return fail_errno("cannot write " + lease_.string());
+  renewer_ = std::jthread{[this](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock{mutex};
+    std::condition_variable_any stopped;
+    while (lost_by_ == 0 &&
+           !stopped.wait_for(lock, stop, folder_lease / 4, [&] { return stop.stop_requested(); })) {
+      if (const int cause = renew(); cause == ENOENT || boot_time() > until_.load()) lost_by_ = cause;
+    }
+  }};
+  return {};
+}
+
+int DataLock::renew() {
+  const Time asked_at = boot_time();
+  const auto next = std::filesystem::path{lease_}.replace_extension(std::to_string(renewals_ + 1));
+  if (::rename(lease_.c_str(), next.c_str()) != 0) {
+    // NFS can report a failure for a rename that it has repeated.
+    if (const int cause = errno; ::access(next.c_str(), F_OK) != 0) return cause;
+  } else {
+    until_ = asked_at + folder_lease;
+  }
+  lease_ = next;
+  ++renewals_;
+  return 0;
+}
+
+Result<> DataLock::confirm(Time time) const {
+  for (; lost_by_ == 0; std::this_thread::sleep_for(look_pause)) {
+    if (time < until_.load()) return {};
+  }
+  return fail_errno("another host may have this node's data, as its lease could not be renewed in " +
+                        entry_.parent_path().string(),
+                    lost_by_);
+}
+
+DataLock::~DataLock() {
+  const bool leased = renewer_.joinable();
+  renewer_ = {};
+  if (!leased || ::unlink(lease_.c_str()) == 0) std::ignore = ::truncate(entry_.c_str(), 0);
+}
 
 }  // namespace fdsm

@@ -1,9 +1,12 @@
-// Keeps two hosts from opening one node's data, on a network file system whose locks may not reach other
-// hosts. It rests on link() and on the holder's port, and on no clock. See
+// Keeps two hosts from using one node's data, on a network file system whose locks may not reach other hosts.
+// Nothing on the network proves that a holder has ended. So it holds a lease in the folder itself, and one
+// who ends that lease also takes the files from under it. See
 // journal/bugs/launching/two-allocations-move-one-folder.md.
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <thread>
 
 #include "config/config.h"
 
@@ -12,18 +15,32 @@ namespace fdsm {
 class DataLock {
  public:
   /// The node must listen on its port already, and for as long as it has the lock. Null where the file
-  /// system's own locks suffice. Fails unless the last holder has let go, or is known to have ended. May take
-  /// 2 s.
+  /// system's own locks suffice. To follow another host that did not let go takes ten seconds and two leases,
+  /// and a copy of the data.
   [[nodiscard]] static Result<std::unique_ptr<DataLock>> take(const ClusterFolder& folder,
                                                               const ClusterConfig& config, NodeId node,
                                                               const ClusterKey& key);
-  explicit DataLock(std::filesystem::path entry) : entry_(std::move(entry)) {}
+  DataLock(std::filesystem::path entry, std::filesystem::path lease)
+      : entry_(std::move(entry)), lease_(std::move(lease)) {}
   ~DataLock();
   DataLock(const DataLock&) = delete;
   DataLock& operator=(const DataLock&) = delete;
 
+  /// Call it once the node will open no more of the data's files. Until then no other host can take over.
+  [[nodiscard]] Result<> begin_lease();
+  /// Call it before acting on what was read or written until `time`. Blocks while the file server is late.
+  [[nodiscard]] Result<> confirm(Time time) const;
+
  private:
+  /// Zero, or why it failed.
+  int renew();
+
   std::filesystem::path entry_;
+  std::filesystem::path lease_;  ///< Its extension counts the renewals.
+  std::uint64_t renewals_ = 0;
+  std::atomic<Time> until_{};
+  std::atomic<int> lost_by_ = 0;
+  std::jthread renewer_;
 };
 
 }  // namespace fdsm

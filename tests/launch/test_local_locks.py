@@ -3,6 +3,7 @@
 import os
 import signal
 import unittest
+from pathlib import Path
 
 from jobs import HostsTest, environment_of, eventually, from_outside, node_pid
 from user import BUILD, FDSM, Background, attempt
@@ -56,13 +57,38 @@ class LocalLocks(HostsTest):
         self.kill_all()
         self.serve(range(5, 10))
 
-    def test_a_move_that_was_held_up_until_the_old_hosts_ran_starts_no_node_twice(self) -> None:
+    def reject_connections(self):
+        """To other hosts, node 0's port looks as it does behind a firewall that rejects."""
+        entry = self.dir / "node-0" / "holders" / "1"
+        entry.write_text(entry.read_text().replace(f" {self.prefix}1 ", f" {self.prefix}20 "))
+
+    def start_first_elsewhere(self):
         self.hide_sockets()
         description = self.dir / "cluster.toml"
         description.write_text(description.read_text().replace(f'{self.prefix}1"', f'{self.prefix}6"'))
         up = FDSM, "cluster", "up", "--dir", self.dir, "--host", f"{self.prefix}6", "--no-wait"
-        status, output = attempt(*up, env=self.on(5))
+        return attempt(*up, env=self.on(5))
+
+    def test_a_move_that_was_held_up_until_the_old_hosts_ran_starts_no_node_twice(self) -> None:
+        status, output = self.start_first_elsewhere()
         self.assertEqual((status, "may still run on" in output), (1, True), output)
+
+    def test_a_node_behind_a_firewall_that_rejects_keeps_its_data(self) -> None:
+        self.reject_connections()
+        status, output = self.start_first_elsewhere()
+        self.assertEqual((status, "may still run on" in output), (1, True), output)
+
+    def test_one_that_is_paused_there_too_wakes_without_its_files_and_ends(self) -> None:
+        self.reject_connections()
+        old = node_pid(self.dir, 0)
+        os.kill(old, signal.SIGSTOP)
+        opened = [fd for fd in Path(f"/proc/{old}/fd").iterdir() if "/node-0/data/" in os.readlink(fd)]
+        status, output = self.start_first_elsewhere()
+        self.assertEqual(status, 0, output)
+        self.assertEqual({fd.stat().st_nlink for fd in opened}, {0})
+        os.kill(old, signal.SIGCONT)
+        eventually(lambda: old not in self.survivors(), "the old node had ended")
+        self.assertIn(f" {self.prefix}6 ", (self.dir / "node-0" / "holders" / "2").read_text())
 
     def test_a_launcher_does_not_start_its_node_again_once_the_cluster_has_moved(self) -> None:
         with Background(FDSM, "run", "-n", 1, *self.where(0), "true", env=self.on(0)) as job:

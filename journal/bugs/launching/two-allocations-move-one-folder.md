@@ -11,6 +11,10 @@
   So safety now lies with each node, whichever command starts it (`node/data_lock`). It listens on its port, links the next numbered entry in `node-I/holders`, and only then opens its log.
   It may follow an entry that was emptied, one of its own host, or one whose port refuses connections. It also refuses a description that has moved since its launcher read it.
   A heartbeat in the folder was set aside, since it takes a paused node for a dead one. Copying the log would fence the old node's writes, but not its acknowledgements.
+- **Third fix:** A firewall that rejects a running node's port looks just like an ended node. The two ideas that were set aside cover each other's gaps, so both are used, and a refusal only allows the attempt.
+  A holder renames a file every 2.5 s, and makes no turn 10 s after its last rename began. A taker that has seen one name for longer renames it too, and the file server lets only one of them succeed.
+  That ends the old node's answers. Its writes may still be in its host's cache or its disk thread, so the taker replaces each file by a checked copy (`node/fresh_files`).
+  A holder has no lease to end until it has opened all its files. Trusting only an emptied entry would be ten lines, but every killed allocation would then need a person.
 - **Test:** `launch.local_locks`; in `launch.moves`, `test_a_second_allocation_is_refused_before_the_first_has_started_a_node` and the next.
 - **Cost:** A move after a kill waits 10 s. Where locks do not reach other hosts, the nodes of a host that lost power stay down until it answers again, or the user removes their `holders`.
-  A firewall that rejects a running node's port, as if nobody listened there, would mislead this.
+  So do nodes that were killed while reading their logs. Other killed nodes move after 13 s and a copy. A start on the same host waits for nothing.
