@@ -18,7 +18,7 @@ constinit std::mutex private_state_mutex;
 
 /// A rank's process lives for one attempt, so this outlasts its handles.
 constinit bool rank_has_restored = false;
-constinit std::uint64_t step_last_restored = 0;
+constinit std::optional<std::uint64_t> step_last_restored;
 /// Until then, checkpoints need not look for values to carry.
 constinit bool has_met_reserve = false;
 /// From a restore until the first use of its store.
@@ -82,7 +82,7 @@ int PrivateState::with_store(Attachment& self, const Use& use) {
   if (!store) return arrays::report(store.error());
   has_met_reserve = true;
   if (cluster_with_unmarked_values == self.link->cluster_name()) {
-    store->mark_stale(step_last_restored);
+    store->mark_stale(step_last_restored.value_or(0));
     cluster_with_unmarked_values.reset();
   }
   const Checked<void> used = use(*reserve, *store);
@@ -127,8 +127,9 @@ int PrivateState::put_back(Attachment& self, const Variables& variables, std::sp
         std::ranges::copy(first->second, memory.begin());
       } else {
         first_values_.try_emplace(name, memory.begin(), memory.end());
-        if (!in_restore && step_last_restored != 0 && !ended_names_.contains(name)) {
-          say("the checkpoint of step " + std::to_string(step_last_restored) + " lacks variable '" + name,
+        const std::uint64_t step = step_last_restored.value_or(0);
+        if (!in_restore && step != 0 && !ended_names_.contains(name)) {
+          say("the checkpoint of step " + std::to_string(step) + " lacks variable '" + name,
               "' of rank " + std::to_string(self.place->rank), ", so it keeps its first values");
         }
       }
@@ -201,7 +202,9 @@ int PrivateState::keep_file(Attachment& self, const char* path) {
 }
 
 int PrivateState::carry_unprotected(Attachment& caller, std::uint64_t step) {
-  if (const std::lock_guard lock{private_state_mutex}; !has_met_reserve) return FDSM_OK;
+  // Only a restore shows that these steps follow the ones at which the values were taken.
+  if (const std::lock_guard lock{private_state_mutex}; !has_met_reserve || !step_last_restored)
+    return FDSM_OK;
   std::set<std::string> names;
   std::ignore = visit_all(caller, [&](PrivateState& state) {
     for (const auto& [name, memory] : state.variables_) names.insert(name);

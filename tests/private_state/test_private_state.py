@@ -116,6 +116,13 @@ class Variables(ScriptTest):
             """
         self.job(late, "--resume")
 
+    def test_a_value_is_stale_after_the_checkpoints_of_a_program_that_never_restored(self):
+        self.job(self.SAVE)
+        other = "block.protect('v', v := numpy.ones(9)); block.checkpoint(1); block.checkpoint(2)"
+        self.job(other, "--resume")
+        late = "block.restore(); print(refusal(block.protect, 'u', numpy.zeros(3000 + rank)))"
+        self.assertIn("step 2 has variable 'u' as it was at step 5", self.job(late, "--resume"))
+
     def test_a_name_that_is_missed_after_the_restore_is_mentioned_once(self):
         code = """
             block.checkpoint(block.restore() + 1)
