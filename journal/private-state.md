@@ -27,6 +27,9 @@ Changed pages are found by comparing. Write protection would fail system calls a
 - A name that an attempt does not protect keeps its value. Dropping it would silently reset a routine that protects its variables at its first call, since the first step after a failure may take a checkpoint.
 - A restore past step 0 refuses a name that the checkpoint lacks. At first it gave a notice, and a renamed variable ran on from its first values with status 0. A name whose protection has ended stays in the table, so it is not missed.
   Each value has its step too: an image of a finished job, loaded with `--step`, has a newer block than its variables. A name that is missing at a call after the restore cannot be told from a routine's first call, so it gets a notice.
+  That is what an unbroken run does too, if the checkpoint is the rank's own, since that has every name that was protected then. Another's may lack one that was in use. So names are stamped from their first protection on, and such a one is refused.
+- Ranks check their copies after the cut, while every node holds stores back, and call again with the result. A check before the call missed another rank's store to a copy that had just been taken.
+  Write protection would have to reach every process and `fdsm_write`, and would crash a program where this refuses. It costs three meetings and one more reading of the copies, and nothing in jobs that have none.
 - A carried value and a stale one both have an old step. So a rank's checkpoints verify and stamp what they carry, and a restore marks as stale whatever lacks its step's stamp. For that every restore reads the directory once.
 - A file needs two facts that no restore may undo: its length when the job first came to it, and whether some rank has cut it for this restore. Control pages would lose the first with the hosts' disks,
   and cannot tell whether one path on two hosts is one file. A note beside the file does both.

@@ -370,10 +370,21 @@ Task Job::add_up(Rank& rank, std::uint64_t step) {
 
 Task Job::checkpoint(Rank& rank, std::uint64_t step) {
   const bool overlaps = scramble(step + rank.membership.attempt) % 100 < overlap_percent_;
+  using Copies = call::Checkpoint::Copies;
+  const std::uint64_t copier = scramble(step * 2 + rank.membership.attempt) % (5 * rank_count_);
   const Call call = call::Checkpoint{
-      {.kind = overlaps ? Purpose::Kind::checkpoint_start : Purpose::Kind::checkpoint, .argument = step}};
+      .purpose = {.kind = overlaps ? Purpose::Kind::checkpoint_start : Purpose::Kind::checkpoint,
+                  .argument = step},
+      .copies = copier == rank.membership.rank ? Copies::taken : Copies::none};
   rank.saves = step;
   co_await insist(rank, call);
+  if (copier < rank_count_) {
+    world_.require(rank.result == call::Checkpoint::check_copies, "job: rank {} was not told to check copies",
+                   rank.membership.rank);
+    co_await rank.process.sleep(random_.scaled(1ms));
+    co_await insist(rank, call);
+    world_.count("checkpoints with copies");
+  }
   rank.saves.reset();
   if (overlaps && random_.percent(80)) co_return;
   co_await insist(rank, call::AwaitCommit{});

@@ -66,6 +66,7 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
              !attendance_.purpose_of(process.rank)) {
     checkpoints_.veto(locked ? Checkpoints::Veto::lock : Checkpoints::Veto::unprepared);
   }
+  if (process.attempt != 0 && !attendance_.purpose_of(process.rank)) checkpoints_.note_copies(made.copies);
   note_absence(caller, false);
   if (process.attempt != 0) return reach_barrier(id, caller, {purpose});
   if (auto refused = checkpoints_.lone().start(caller, made)) return finish(id, std::move(*refused));

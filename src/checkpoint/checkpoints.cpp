@@ -23,6 +23,7 @@ void Checkpoints::begin(const Membership& membership) {
   call_.abort();
   write_back_.abort();
   next_veto_ = Veto::none;
+  next_copies_ = Copies::none;
   const std::set<NodeId> nodes(membership.nodes.begin(), membership.nodes.end());
   rank_ = static_cast<std::uint32_t>(std::ranges::find(membership.nodes, context_.self.node) -
                                      membership.nodes.begin());
@@ -32,10 +33,13 @@ void Checkpoints::begin(const Membership& membership) {
 }
 
 void Checkpoints::start(const Purpose& purpose) {
+  const bool checked = call_.phase() == Phase::frozen && purpose == purpose_;
   purpose_ = purpose;
   veto_ = std::exchange(next_veto_, Veto::none);
-  pacer_.note_call();
+  copies_ = std::exchange(next_copies_, Copies::none);
   call_.answer = {};
+  if (checked) return call_.start(take_checked());
+  pacer_.note_call();
   call_.enter(Phase::called);
   call_.start(carry_out());
 }
@@ -52,7 +56,7 @@ void Checkpoints::advance() {
     if (procedure->busy() && context_.attempt <= context_.era.ended) procedure->abort();
     procedure->advance();
   }
-  while (pacer_.advance(call_.busy() || write_back_.busy())) continue;
+  while (pacer_.advance(under_way() || write_back_.busy())) continue;
   lone_.advance();
   reopener_.advance();
 }
@@ -65,7 +69,12 @@ Task Checkpoints::carry_out() {
   while (!await_commit()) co_await call_.pause();
   if (restores) co_await restore();
   if (!restores) co_await take();
-  call_.enter(Phase::over);
+  if (restores || call_.answer.value != call::Checkpoint::check_copies) call_.enter(Phase::over);
+}
+
+Procedure::Saving Checkpoints::way_of_saving() const {
+  const bool overlap = purpose_.kind == Purpose::Kind::checkpoint_start;
+  return !context_.lending() ? Saving::unlent : overlap ? Saving::overlapped : Saving::lent;
 }
 
 Task Checkpoints::take() {
@@ -74,12 +83,12 @@ Task Checkpoints::take() {
     co_return void(call_.answer = refusal(
                        "the last job did not finish, and may have left a step half done; restore first"));
   }
-  const bool overlap = purpose_.kind == Purpose::Kind::checkpoint_start;
-  const Saving saving = !context_.lending() ? Saving::unlent : overlap ? Saving::overlapped : Saving::lent;
+  const Saving saving = way_of_saving();
 
   // A rank that has yet to come may need a store or a section of this node's first.
-  co_await meet(use_locks() || veto_ != Veto::none);
-  if (call_.going() && objected()) co_await hear_vetoes();
+  co_await meet(use_locks() || veto_ != Veto::none || copies_ != Copies::none);
+  bool copies = false;
+  if (call_.going() && objected()) co_await hear_objections(copies);
   if (!call_.going()) co_return;
   pacer_.note_cut();
   // The next meeting takes the leader's era to every node, so none lets its ranks go on before the commit.
@@ -95,12 +104,27 @@ Task Checkpoints::take() {
     co_await call_.cut(saving);
     co_await meet();
   }
+  if (copies) co_return void(call_.answer.value = call::Checkpoint::check_copies);
   co_await save(purpose_.argument, saving, stops);
 }
 
-Task Checkpoints::hear_vetoes() {
-  co_await meet(veto_ != Veto::none);
+Task Checkpoints::take_checked() {
+  const bool is_last = leads() && context_.stopping();
+  co_await meet(copies_ == Copies::overwritten);
+  if (call_.going() && objected())
+    call_.answer = refusal(
+        "no checkpoint was taken: the program has written to the block's end, where "
+        "fdsm_protect and fdsm_keep_file keep another rank's data");
+  if (call_.going()) co_await save(purpose_.argument, way_of_saving(), is_last);
+  call_.enter(Phase::over);
+}
+
+Task Checkpoints::hear_objections(bool& copies) {
+  co_await meet(veto_ != Veto::none || copies_ != Copies::none);
   if (!objected()) co_return;
+  co_await meet(veto_ != Veto::none);
+  copies = !objected();
+  if (copies) co_return;
   co_await meet(veto_ == Veto::lock);
   call_.answer = refusal(objected() ? "no checkpoint was taken: a rank holds a lock"
                                     : "no checkpoint was taken: another rank could not prepare for it");

@@ -26,6 +26,8 @@ class Checkpoints {
   /// The checkpoint to which a rank is coming is to be refused for all.
   enum class Veto : std::uint8_t { none, unprepared, lock };
   void veto(Veto why) { next_veto_ = std::max(next_veto_, why); }
+  using Copies = call::Checkpoint::Copies;
+  void note_copies(Copies copies) { next_copies_ = std::max(next_copies_, copies); }
   /// All this node's ranks have come, with the same purpose.
   void start(const Purpose& purpose);
   /// What to tell them, from when they may go on until the next start. Whether other nodes' ranks differed
@@ -53,8 +55,10 @@ class Checkpoints {
 
   Task carry_out();
   Task take();
-  /// Refuses the call on every node if any has a veto.
-  Task hear_vetoes();
+  /// The second call of a checkpoint, once the ranks have checked their copies.
+  Task take_checked();
+  /// Refuses the call on every node if any has a veto, and tells whether any has copies.
+  Task hear_objections(bool& copies);
   /// Freezes this node once no section is left on any.
   Task quiesce();
   Task await_sections(Duration patience);
@@ -66,6 +70,7 @@ class Checkpoints {
   Task meet(bool objection = false);
   [[nodiscard]] bool objected() const { return meetings_.passed()->objection; }
   Task change(Procedure& procedure, const job::Event& event, job::Submitted& result) const;
+  [[nodiscard]] Saving way_of_saving() const;
   [[nodiscard]] bool use_locks() const { return users_.use_locks(std::nullopt); }
   /// The job's lowest node makes its changes to the record.
   [[nodiscard]] bool leads() const { return part_ == 0; }
@@ -88,6 +93,8 @@ class Checkpoints {
   Purpose purpose_;
   Veto veto_ = Veto::none;
   Veto next_veto_ = Veto::none;
+  Copies copies_ = Copies::none;
+  Copies next_copies_ = Copies::none;
   Procedure call_{shared_};        ///< What the ranks wait for.
   Procedure write_back_{shared_};  ///< From the cut to the commit.
   Time replicated_at_{};

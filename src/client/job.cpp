@@ -18,10 +18,14 @@ struct JobPlace : Place {
   std::mutex one_thread;
   job::Participant participant;
   std::optional<RankHandle> rank_handle;
+  bool holds_block = false;  ///< Its job has restored, so nobody else writes.
   /// Outside a job, if the last checkpoint or restore was given up: the count of the process's changes for as
   /// long as it has made none since that began.
   std::optional<std::uint64_t> given_up;
   std::optional<std::uint64_t> timed_out_at;  ///< The step of the last checkpoint, if it did.
+  // Of the last checkpoint.
+  PrivateState::Taken taken = PrivateState::Taken::nothing;
+  std::string flaw_in_copies;
 };
 
 template <class T>
@@ -63,16 +67,43 @@ int prepare(fdsm_t* dsm, std::uint64_t step) {
     const bool goes_on = place.in_job || place.given_up == Caller::changes().of_process;
     if (goes_on && place.timed_out_at == step) return FDSM_OK;
     guard.unlock();
-    const int code = prepare_checkpoint(place.in_job ? static_cast<std::size_t>(place.ranks) : 1);
-    return code == FDSM_OK ? PrivateState::take_all(self, step) : code;
+    PrivateState::Taken taken{};
+    int code = prepare_checkpoint(place.in_job ? static_cast<std::size_t>(place.ranks) : 1);
+    if (code == FDSM_OK) code = PrivateState::take_all(self, step, taken);
+    guard.lock();
+    place.taken = taken;
+    place.flaw_in_copies.clear();
+    return code;
   });
 }
 
 using Occasion = call::Checkpoint::Occasion;
 
-/// `take(participant, timeout, occasion)` makes the call.
-template <class Take>
-int checkpoint(fdsm_t* dsm, std::uint64_t step, Occasion occasion, Take take) {
+job::Tried<> take_part(Attachment& self, job::Participant& participant, call::Checkpoint made) {
+  using Copies = call::Checkpoint::Copies;
+  auto& place = static_cast<JobPlace&>(*self.place);
+  if (place.taken != PrivateState::Taken::nothing) made.copies = Copies::taken;
+  for (bool checked = false;; checked = true) {
+    if (!place.flaw_in_copies.empty()) made.copies = Copies::overwritten;
+    const auto answer = participant.take_part(made, self.timeout());
+    // The other ranks are waiting for this one.
+    if (checked && code_of(answer) == FDSM_UNAVAILABLE) return tl::unexpected{Outcome::unknown};
+    if (code_of(answer) == FDSM_INVALID && made.copies == Copies::overwritten)
+      return job::refuse(place.flaw_in_copies);
+    JOB_TRY(answer);
+    if (!place.in_job || *answer != call::Checkpoint::check_copies) return {};
+    if (PrivateState::check_copies(self, place.taken) != FDSM_OK) place.flaw_in_copies = last_error();
+  }
+}
+
+/// Where others may write, they can do so until the commit.
+int check_committed(Attachment& self) {
+  auto& place = static_cast<JobPlace&>(*self.place);
+  const std::lock_guard guard{place.one_thread};
+  return place.holds_block ? FDSM_OK : PrivateState::check_copies(self, place.taken);
+}
+
+int checkpoint(fdsm_t* dsm, Purpose::Kind kind, std::uint64_t step, Occasion occasion) {
   const Time began = boot_time();
   const int prepared = prepare(dsm, step);
   if (prepared != FDSM_OK && occasion == Occasion::call) return prepared;
@@ -81,7 +112,9 @@ int checkpoint(fdsm_t* dsm, std::uint64_t step, Occasion occasion, Take take) {
   const int code = as_participant(dsm, [&](Attachment& self, job::Participant& participant) {
     show_step(self, step);
     const job::Tried<> taken =
-        take(participant, self.timeout(), prepared == FDSM_OK ? occasion : Occasion::step_unprepared);
+        take_part(self, participant,
+                  {.purpose = {.kind = kind, .argument = step},
+                   .occasion = prepared == FDSM_OK ? occasion : Occasion::step_unprepared});
     const bool timed_out = code_of(taken) == FDSM_UNKNOWN || code_of(taken) == FDSM_UNAVAILABLE;
     static_cast<JobPlace&>(*self.place).timed_out_at =
         timed_out && prepared == FDSM_OK ? std::optional{step} : std::nullopt;
@@ -89,15 +122,13 @@ int checkpoint(fdsm_t* dsm, std::uint64_t step, Occasion occasion, Take take) {
     return taken;
   });
   if (code == FDSM_OK)
-    return with_attachment(dsm,
-                           [](Attachment& self) { return PrivateState::note_checkpoint(self), FDSM_OK; });
+    return with_attachment(
+        dsm, [](Attachment& self) { return PrivateState::note_checkpoint(self), check_committed(self); });
   return code == FDSM_INVALID && prepared != FDSM_OK ? fail(Outcome::invalid, cause) : code;
 }
 
 int start_checkpoint(fdsm_t* dsm, std::uint64_t step, Occasion occasion) {
-  return checkpoint(dsm, step, occasion, [&](job::Participant& participant, Timeout timeout, Occasion told) {
-    return participant.start_checkpoint(step, timeout, told);
-  });
+  return checkpoint(dsm, Purpose::Kind::checkpoint_start, step, occasion);
 }
 
 /// With which this process, or one that it was forked from, last became a rank. Under exclusively().
@@ -150,10 +181,7 @@ int check_loaded(Attachment& self) {
 using namespace fdsm;
 
 int fdsm_checkpoint(fdsm_t* dsm, uint64_t step) {
-  return fdsm::checkpoint(dsm, step, Occasion::call,
-                          [&](job::Participant& participant, Timeout timeout, Occasion) {
-                            return participant.checkpoint(step, timeout);
-                          });
+  return fdsm::checkpoint(dsm, Purpose::Kind::checkpoint, step, Occasion::call);
 }
 
 int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) { return start_checkpoint(dsm, step, Occasion::call); }
@@ -184,6 +212,7 @@ int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
     flushing::watch_runtimes();
     const auto restored = participant.restore(self.timeout());
     if (restored) show_step(self, *restored);
+    if (restored) static_cast<JobPlace&>(*self.place).holds_block = self.place->in_job;
     restored_step = restored.value_or(0);
     if (restored && step != nullptr) *step = *restored;
     return restored;

@@ -45,12 +45,19 @@ int flush_before_cutting() {
   return flushed ? int{FDSM_OK} : fail(Outcome::invalid, flushed.error().message);
 }
 
+constexpr const char* advice_if_stale =
+    "; to begin it anew, end its protection after fdsm_restore and only then protect it, "
+    "or else start over with --fresh";
+
+Checked<void> refuse_never_taken(std::uint64_t step, const std::string& name) {
+  return arrays::refuse("the checkpoint of step " + std::to_string(step) + " lacks variable '" + name +
+                        "', which was in use before that step" + advice_if_stale);
+}
+
 Checked<void> refuse_stale(std::uint64_t step, const RankStore::Entry& saved) {
-  return arrays::refuse(
-      "the checkpoint of step " + std::to_string(step) + " has variable '" + saved.name.data() +
-      "' as it was at step " + std::to_string(saved.step) +
-      "; to drop that value, end its protection after fdsm_restore and only then protect it, "
-      "or else start over with --fresh");
+  return arrays::refuse("the checkpoint of step " + std::to_string(step) + " has variable '" +
+                        saved.name.data() + "' as it was at step " + std::to_string(saved.step) +
+                        advice_if_stale);
 }
 
 /// A checkpoint that another program or a load has taken may have no value, or an old one.
@@ -115,9 +122,10 @@ int PrivateState::put_back(Attachment& self, const Variables& variables, std::sp
     if (!variables.empty()) ARRAYS_TRY(reserve.check_rank_count());
     for (const auto& [name, memory] : variables) {
       if (in_restore && early_names_.contains(name)) ARRAYS_TRY(check_taken_at(job->step, store, name));
-      if (const RankStore::Entry* saved = store.value_of(name);
-          saved != nullptr && saved->carried_to == RankStore::Entry::stale && saved->step != job->step)
-        return refuse_stale(job->step, *saved);
+      if (!store.is_stale(name)) continue;
+      const RankStore::Entry* saved = store.value_of(name);
+      if (saved == nullptr) return refuse_never_taken(job->step, name);
+      if (saved->step != job->step) return refuse_stale(job->step, *saved);
     }
     ARRAYS_TRY(make_room(reserve, store, variables, files));
     for (const auto& [name, memory] : variables) {
@@ -201,7 +209,7 @@ int PrivateState::keep_file(Attachment& self, const char* path) {
   return FDSM_OK;
 }
 
-int PrivateState::carry_unprotected(Attachment& caller, std::uint64_t step) {
+int PrivateState::carry_unprotected(Attachment& caller, std::uint64_t step, Taken& taken) {
   // Only a restore shows that these steps follow the ones at which the values were taken.
   if (const std::lock_guard lock{private_state_mutex}; !has_met_reserve || !step_last_restored)
     return FDSM_OK;
@@ -213,16 +221,19 @@ int PrivateState::carry_unprotected(Attachment& caller, std::uint64_t step) {
   const std::lock_guard lock{private_state_mutex};
   return with_store(caller, [&](Reserve& reserve, RankStore& store) {
     // Those of another rank count are not this rank's.
-    return reserve.check_rank_count() ? store.carry_all_but(names, step) : Checked<void>{};
+    if (!reserve.check_rank_count()) return Checked<void>{};
+    if (!store.entries().empty()) taken = Taken::variables;
+    return store.carry_all_but(names, step);
   });
 }
 
-int PrivateState::take_all(Attachment& caller, std::uint64_t step) {
-  if (const int code = carry_unprotected(caller, step); code != FDSM_OK) return code;
+int PrivateState::take_all(Attachment& caller, std::uint64_t step, Taken& taken) {
+  if (const int code = carry_unprotected(caller, step, taken); code != FDSM_OK) return code;
   return visit_all(caller, [&](PrivateState& state) -> int {
     if (state.stage_ == Stage::refused) return refuse_unrestored();
     if (state.stage_ == Stage::registering) state.stage_ = Stage::checkpointed;
     if (state.empty()) return FDSM_OK;
+    taken = std::max(taken, state.variables_.empty() ? Taken::files : Taken::variables);
     return with_store(caller, [&](Reserve& reserve, RankStore& store) -> Checked<void> {
       ARRAYS_TRY(make_room(reserve, store, state.variables_, state.files_));
       for (KeptFile& file : state.files_) ARRAYS_TRY(file.take(caller, store, step));
@@ -233,6 +244,20 @@ int PrivateState::take_all(Attachment& caller, std::uint64_t step) {
       return {};
     });
   });
+}
+
+// Without the mutex, whose holder may be waiting to store.
+int PrivateState::check_copies(Attachment& caller, Taken taken) {
+  if (taken == Taken::nothing) return FDSM_OK;
+  const auto whole = Caller::Whole::to_the_end(*caller.link);
+  const auto intact = Reserve::open(caller).and_then([&](Reserve reserve) -> Checked<void> {
+    const auto store = RankStore::open(reserve, static_cast<std::uint32_t>(caller.place->rank));
+    ARRAYS_TRY(store);
+    if (store->entries().empty() || (taken == Taken::variables && !reserve.check_rank_count()))
+      return reserve.overwritten();
+    return store->check_values();
+  });
+  return intact ? FDSM_OK : arrays::report(intact.error());
 }
 
 void PrivateState::note_checkpoint(Attachment& caller) {

@@ -17,9 +17,12 @@ class PrivateState {
   [[nodiscard]] int keep_file(Attachment& self, const char* path);
 
   // For all the process's handles to that one's cluster.
+  enum class Taken : std::uint8_t { nothing, files, variables };
   /// Copies it into the block, once the process's output has been flushed for a checkpoint.
-  [[nodiscard]] static int take_all(Attachment& caller, std::uint64_t step);
-  /// After any that has succeeded.
+  [[nodiscard]] static int take_all(Attachment& caller, std::uint64_t step, Taken& taken);
+  /// Whether a restore would find all that intact. It may be called while stores are held back.
+  [[nodiscard]] static int check_copies(Attachment& caller, Taken taken);
+  /// After any checkpoint that has succeeded.
   static void note_checkpoint(Attachment& caller);
   /// A rank must not flush old lines into a file that another has just cut.
   [[nodiscard]] static int before_restore(Attachment& caller);
@@ -40,7 +43,7 @@ class PrivateState {
   [[nodiscard]] static int with_store(Attachment& self, const Use& use);
   [[nodiscard]] static arrays::Checked<void> make_room(Reserve& reserve, RankStore& store,
                                                        const Variables& variables, std::span<KeptFile> files);
-  [[nodiscard]] static int carry_unprotected(Attachment& caller, std::uint64_t step);
+  [[nodiscard]] static int carry_unprotected(Attachment& caller, std::uint64_t step, Taken& taken);
   /// For a handle that was attached after the process's restore.
   void catch_up(Attachment& self);
   [[nodiscard]] int put_back(Attachment& self, const Variables& variables, std::span<KeptFile> files,

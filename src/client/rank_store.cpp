@@ -135,16 +135,28 @@ bool RankStore::is_retired(std::string_view name) const {
 
 Checked<void> RankStore::carry_all_but(const std::set<std::string>& names, std::uint64_t step) {
   for (Entry& entry : entries_) {
-    if (entry.has_value == 0 || names.contains(entry.name.data())) continue;
-    ARRAYS_TRY(check_intact(*reserve_, entry));
+    if (is_free_room(entry) || names.contains(entry.name.data())) continue;
+    if (entry.has_value != 0) ARRAYS_TRY(check_intact(*reserve_, entry));
     if (entry.carried_to != Entry::stale) entry.carried_to = step;
   }
   return {};
 }
 
+Checked<void> RankStore::check_values() const {
+  for (const Entry& entry : entries_) {
+    if (entry.has_value != 0) ARRAYS_TRY(check_intact(*reserve_, entry));
+  }
+  return {};
+}
+
+bool RankStore::is_stale(std::string_view name) const {
+  const std::size_t index = index_of(name);
+  return index < entries_.size() && entries_[index].carried_to == Entry::stale && !is_retired(name);
+}
+
 void RankStore::mark_stale(std::uint64_t restored_step) {
   for (Entry& entry : entries_) {
-    if (entry.has_value != 0 && entry.carried_to != restored_step) entry.carried_to = Entry::stale;
+    if (!is_free_room(entry) && entry.carried_to != restored_step) entry.carried_to = Entry::stale;
   }
 }
 

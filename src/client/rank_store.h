@@ -46,6 +46,11 @@ class RankStore {
   [[nodiscard]] bool is_retired(std::string_view name) const;
   /// Keeps the values that this checkpoint will not put. Refuses if one has been overwritten.
   [[nodiscard]] arrays::Checked<void> carry_all_but(const std::set<std::string>& names, std::uint64_t step);
+  /// Of the table, which has those of the values.
+  [[nodiscard]] std::uint64_t checksum() const { return head_.checksum; }
+  [[nodiscard]] arrays::Checked<void> check_values() const;
+  /// Whether it was protected, with or without a value, before a checkpoint that was not this rank's own.
+  [[nodiscard]] bool is_stale(std::string_view name) const;
   void mark_stale(std::uint64_t restored_step);
   /// Also after a change that has failed.
   [[nodiscard]] arrays::Checked<void> write_table();

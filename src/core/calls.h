@@ -110,12 +110,17 @@ struct Checkpoint {
   /// At a step, a rank that cannot take part comes all the same, and the call is invalid for every rank. Else
   /// nothing would tell its second try from its next step.
   enum class Occasion : std::uint8_t { call, step, step_unprepared };
+  /// Of the rank's private state, in the block. If any rank has taken some, all are answered `check_copies`
+  /// once nobody can store, and call again with what they have found. Stores wait until then.
+  enum class Copies : std::uint8_t { none, taken, overwritten };
+  static constexpr std::uint64_t check_copies = 1;
 
   Purpose purpose;
   Milestones follows{};
   bool only_then = false;  ///< Outside a job, it is invalid once the record has gone past `follows`.
   bool anew = false;       ///< Outside a job, it must not be taken for the repeat of one that was given up.
   Occasion occasion = Occasion::call;
+  Copies copies = Copies::none;
 };
 /// For a rank that has no credit for its next step: see Pacer. Answers with what that step is.
 struct Step {

@@ -113,36 +113,26 @@ Tried<> Participant::enter_alone() {
 }
 
 Tried<> Participant::checkpoint(std::uint64_t step, Timeout timeout) {
-  return take_part(Purpose::Kind::checkpoint, step, timeout).map([](std::uint64_t) {});
-}
-
-Tried<> Participant::start_checkpoint(std::uint64_t step, Timeout timeout,
-                                      call::Checkpoint::Occasion occasion) {
-  return take_part(Purpose::Kind::checkpoint_start, step, timeout, {}, occasion).map([](std::uint64_t) {});
+  return take_part({{.kind = Purpose::Kind::checkpoint, .argument = step}}, timeout).map([](std::uint64_t) {
+  });
 }
 
 Tried<std::uint64_t> Participant::restore(Timeout timeout, std::optional<Milestones> only_at) {
-  return take_part(Purpose::Kind::restore, 0, timeout, only_at);
+  return take_part({{.kind = Purpose::Kind::restore}, only_at.value_or(Milestones{}), only_at.has_value()},
+                   timeout);
 }
 
-Tried<std::uint64_t> Participant::take_part(Purpose::Kind kind, std::uint64_t step, Timeout timeout,
-                                            std::optional<Milestones> only_at,
-                                            call::Checkpoint::Occasion occasion) {
+Tried<std::uint64_t> Participant::take_part(call::Checkpoint made, Timeout timeout) {
   const auto call = [&] {
-    return ask(connection_,
-               call::Checkpoint{{.kind = kind, .argument = step},
-                                only_at.value_or(Milestones{}),
-                                only_at.has_value(),
-                                std::exchange(anew_, false),
-                                occasion},
-               timeout)
-        .map([](const Answer& answer) { return answer.value; });
+    made.anew = std::exchange(anew_, false);
+    return ask(connection_, made, timeout).map([](const Answer& answer) { return answer.value; });
   };
   if (ticket_) return call();
   // A job whose launchers were killed would pass for running.
   for (auto record = current_job(connection_, timeout);;) {
     JOB_TRY(record);
-    if (kind == Purpose::Kind::restore && record->loading()) return restore_after_load(connection_, timeout);
+    if (made.purpose.kind == Purpose::Kind::restore && record->loading())
+      return restore_after_load(connection_, timeout);
     const auto result = call();
     if (result || result.error() != Outcome::invalid || record->active()) return result;
     // So would a run whose beginning was still on its way when its launcher died.

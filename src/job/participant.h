@@ -36,9 +36,8 @@ class Participant {
   [[nodiscard]] bool loads_copy() const { return loads_copy_; }
 
   [[nodiscard]] Tried<> checkpoint(std::uint64_t step, Timeout timeout = {});
-  /// Returns before it is saved, if the job lends.
-  [[nodiscard]] Tried<> start_checkpoint(std::uint64_t step, Timeout timeout = {},
-                                         call::Checkpoint::Occasion occasion = {});
+  /// In any kind of checkpoint or restore. Returns the answer's value.
+  [[nodiscard]] Tried<std::uint64_t> take_part(call::Checkpoint made, Timeout timeout = {});
   /// Overwrites everything since the last checkpoint, and returns that one's step. Outside a job, it can be
   /// made to depend on the record not having gone past some milestones.
   [[nodiscard]] Tried<std::uint64_t> restore(Timeout timeout = {}, std::optional<Milestones> only_at = {});
@@ -50,9 +49,6 @@ class Participant {
 
  private:
   Tried<> enter_alone();
-  Tried<std::uint64_t> take_part(Purpose::Kind kind, std::uint64_t step, Timeout timeout,
-                                 std::optional<Milestones> only_at = {},
-                                 call::Checkpoint::Occasion occasion = {});
 
   Connection& connection_;
   bool anew_ = false;

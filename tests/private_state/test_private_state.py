@@ -9,7 +9,6 @@ import textwrap
 import time
 import unittest
 
-from known_issue import known_issue
 from user import BUILD, FDSM, SOURCE, Background, attempt, cluster, python_on, run
 
 sys.path.append(str(SOURCE / "tests" / "launch"))
@@ -122,6 +121,17 @@ class Variables(ScriptTest):
         self.job(other, "--resume")
         late = "block.restore(); print(refusal(block.protect, 'u', numpy.zeros(3000 + rank)))"
         self.assertIn("step 2 has variable 'u' as it was at step 5", self.job(late, "--resume"))
+
+    def test_a_late_name_that_was_in_use_before_anothers_checkpoint_is_refused(self):
+        self.job("block.restore(); block.protect('u', numpy.ones(9))")
+        with cluster(self.folder / "c"), python_on(self.folder / "c", 0, "block.checkpoint(9)") as process:
+            self.assertEqual(process.finish(), (0, ""))
+        code = """
+            block.checkpoint(block.restore() + 1); u = numpy.ones(9)
+            assert "lacks variable 'u'" in refusal(block.protect, "u", u)
+            """
+        self.job(code, "--resume")
+        self.job(code + "block.unprotect('u'); block.protect('u', u)", "--resume")
 
     def test_a_name_that_is_missed_after_the_restore_is_mentioned_once(self):
         code = """
@@ -319,27 +329,44 @@ class Room(ScriptTest):
         self.job(code, "--resume", ranks=1)
 
     def test_a_store_to_a_copy_that_another_rank_has_just_taken(self):
-        output = self.job(
-            """
-            import contextlib
+        code = """
             end = block.map()[-(1 << 20) :].view("u8"); step, value = 123_456_789, 987_654_321
             if rank == 0:
                 block.protect("u", numpy.full(9, value, "u8"))
-            block.restore()
+            block.restore(); block.checkpoint(1)
+            for take, wipes in (block.checkpoint, 0), (block.checkpoint_start, 0), (block.checkpoint, 1):
+                if rank == 1:
+                    while step not in end:  # The table is written last.
+                        pass
+                    end[slice(None) if wipes else end == value] = 0
+                assert "block's end" in refusal(take, step)
+                assert block.restore() == 1
+            """
+        self.job(code)
+        self.job(code, "--fresh", "--no-lending")
+
+    def test_a_checkpoint_that_has_timed_out_still_checks_the_copies(self):
+        self.job(
+            """
+            import time
+            cells = block.map()[-(1 << 20) :].view("f8")
+            block.protect("u", numpy.full(9, rank + 1.5)); block.restore()
+            for step in 1, 2:
+                if rank == 0:
+                    block.set_timeout(0.05)
+                    try:
+                        sys.exit(block.checkpoint(step) or "it did not wait")
+                    except fdsm.Unknown:
+                        block.set_timeout(None); append(f"late-{step}", "")
+                while not os.path.exists(f"late-{step}"):
+                    time.sleep(0.01)
+                if step == 1:
+                    block.checkpoint(step)
             if rank == 1:
-                while step not in end:  # The table is written last.
-                    pass
-                end[end == value] = 7
-            with contextlib.suppress(fdsm.Invalid):
-                block.checkpoint(step)
-            try:
-                block.restore()
-            except fdsm.Invalid as error:
-                print("lost:", error)
+                cells[cells == 1.5] = 7
+            assert "block's end" in refusal(block.checkpoint, 2) and block.restore() == 1
             """
         )
-        with known_issue("store-to-taken-copy"):
-            self.assertNotIn("lost:", output)
 
     def test_a_store_to_the_last_page_leaves_no_checkpoint_that_cannot_be_restored(self):
         self.job(
