@@ -18,8 +18,8 @@ def complaints(uses: dict[str, list[str]], apart: dict[str, list[str]]) -> Itera
         allowed[layer] = {layer}.union(*(allowed.get(name, set()) for name in lower))
 
     def layer_of(file: Path) -> str:
-        stem = str(file.with_suffix(""))
-        return next((name for name, files in apart.items() if stem in files), file.parts[0])
+        names = {str(file.with_suffix("")), str(file.parent)}
+        return next((name for name, files in apart.items() if names & set(files)), file.parts[0])
 
     for path in sorted([*SOURCES.glob("*/**/*.h"), *SOURCES.glob("*/**/*.cpp")]):
         file = path.relative_to(SOURCES)

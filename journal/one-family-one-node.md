@@ -25,7 +25,7 @@ fourteen known issues, six of them wrong answers. Each fix had added a case.
 
 ## The design
 
-A family is a process and the children that it forks while attached. `client/family` keeps its record in a memory file.
+A family is a process and the children that it forks while attached. `client/connection/family` keeps its record in a memory file.
 
 - **Who is where.** Each link has an entry with a robust mutex, held by the link's own thread. The kernel frees it at a detach, the node's loss, a kill or an `exec`, so nobody cleans up
   and nobody waits for a stopped member. An attach and a first map or lock each show themselves before they look for the other.

@@ -80,8 +80,8 @@ inline constexpr auto element_types = std::to_array<ElementType>({
   return all.empty() ? 0 : end_of(std::ranges::max(all, {}, end_of));
 }
 
-/// A piece of the reserve (client/reserve.h) has its offset in its name, so that it gets the same place when
-/// a dump or an archive's copy is loaded into a larger block.
+/// A piece of the reserve (client/reserve/reserve.h) has its offset in its name, so that it gets the same
+/// place when a dump or an archive's copy is loaded into a larger block.
 inline constexpr std::string_view reserve_stem = "#protected@";
 [[nodiscard]] inline std::string reserve_name(std::uint64_t offset) {
   return std::string{reserve_stem} + std::to_string(offset);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "arrays/directory.h"
-#include "client/connection.h"
+#include "client/connection/connection.h"
 
 namespace fdsm::arrays {
 

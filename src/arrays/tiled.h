@@ -11,7 +11,7 @@
 
 #include "arrays/cut.h"
 #include "arrays/directory.h"
-#include "client/connection.h"
+#include "client/connection/connection.h"
 
 namespace fdsm::arrays {
 

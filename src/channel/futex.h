@@ -16,7 +16,7 @@ namespace fdsm {
 /// Returns when woken, interrupted or out of time, and at once unless `word` holds `expected`.
 inline void futex_wait(std::atomic<std::uint32_t>& word, std::uint32_t expected, Duration limit = never) {
   const timespec time = to_timespec(limit);
-  // The library would give an untimed FUTEX_WAIT a limit: see client/interposed_futex.cpp.
+  // The library would give an untimed FUTEX_WAIT a limit: see client/interpose/interposed_futex.cpp.
   ::syscall(SYS_futex, &word, limit == never ? FUTEX_WAIT_BITSET : FUTEX_WAIT, expected,
             limit == never ? nullptr : &time, nullptr, FUTEX_BITSET_MATCH_ANY);
 }

@@ -3,11 +3,11 @@
 #include "cli/drain.h"
 #include "cli/site_options.h"
 #include "job/record.h"
-#include "launch/bring_up.h"
-#include "launch/host_changes.h"
-#include "launch/nodes.h"
+#include "launch/cluster/bring_up.h"
+#include "launch/cluster/host_changes.h"
+#include "launch/cluster/this_host.h"
+#include "launch/processes/nodes.h"
 #include "launch/story.h"
-#include "launch/this_host.h"
 
 namespace fdsm::cli {
 namespace {

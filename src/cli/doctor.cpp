@@ -8,7 +8,7 @@
 #include "cli/command.h"
 #include "cli/local_node.h"
 #include "config/disks.h"
-#include "launch/address_space.h"
+#include "launch/processes/address_space.h"
 #include "paging/probe.h"
 #include "system/clock.h"
 #include "system/files.h"

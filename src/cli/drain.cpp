@@ -5,8 +5,8 @@
 #include "cli/local_node.h"
 #include "config/units.h"
 #include "job/presence.h"
-#include "launch/host_changes.h"
-#include "launch/job_note.h"
+#include "launch/cluster/host_changes.h"
+#include "launch/reports/job_note.h"
 #include "record/placement.h"
 #include "system/clock.h"
 

@@ -6,7 +6,7 @@
 #include "cli/json.h"
 #include "cli/local_node.h"
 #include "job/presence.h"
-#include "launch/job_note.h"
+#include "launch/reports/job_note.h"
 #include "record/placement.h"
 
 namespace fdsm::cli {

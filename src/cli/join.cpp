@@ -1,7 +1,7 @@
-#include "launch/join.h"
+#include "launch/join/join.h"
 
 #include "cli/job_options.h"
-#include "launch/relaunch.h"
+#include "launch/join/relaunch.h"
 #include "system/files.h"
 
 namespace fdsm::cli {

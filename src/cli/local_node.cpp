@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "launch/process.h"
+#include "launch/processes/process.h"
 
 namespace fdsm::cli {
 

@@ -1,7 +1,7 @@
 // Asking a cluster something through one of this machine's nodes.
 #pragma once
 
-#include "client/connection.h"
+#include "client/connection/connection.h"
 #include "config/config.h"
 #include "launch/story.h"
 

@@ -2,7 +2,7 @@
 #include <thread>
 
 #include "cli/command.h"
-#include "launch/process.h"
+#include "launch/processes/process.h"
 #include "node/daemon.h"
 #include "system/files.h"
 

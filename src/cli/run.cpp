@@ -4,7 +4,7 @@
 
 #include "cli/job_options.h"
 #include "cli/site_options.h"
-#include "launch/batch.h"
+#include "launch/slurm/batch.h"
 #include "system/files.h"
 
 namespace fdsm::cli {

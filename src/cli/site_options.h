@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "launch/site.h"
+#include "launch/cluster/site.h"
 
 namespace fdsm::cli {
 

@@ -3,7 +3,7 @@
 #include "cli/local_node.h"
 #include "job/presence.h"
 #include "launch/clean_stop.h"
-#include "launch/site.h"
+#include "launch/cluster/site.h"
 
 namespace fdsm::cli {
 namespace {

@@ -8,7 +8,7 @@
 #include "cli/command.h"
 #include "cli/json.h"
 #include "cli/local_node.h"
-#include "launch/hot_pages.h"
+#include "launch/reports/hot_pages.h"
 #include "transport/observer.h"
 
 namespace fdsm::cli {

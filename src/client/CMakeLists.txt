@@ -1,9 +1,9 @@
 # The link to a node. The command line uses it too.
-set(core_sources errors.cpp caller.cpp confirmation.cpp family.cpp file_mark.cpp node_link.cpp process.cpp)
+file(GLOB core_sources CONFIGURE_DEPENDS connection/*.cpp)
 add_library(fdsm_client_core STATIC ${core_sources})
 target_link_libraries(fdsm_client_core PUBLIC fdsm_channel fdsm_record fdsm_userfault Threads::Threads)
 
-file(GLOB sources RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 list(REMOVE_ITEM sources ${core_sources})
 add_library(fdsm SHARED ${sources} ../collective/board.cpp ../collective/elements.cpp ../direct/rank_executor.cpp
                         ../direct/rank_rights.cpp ../exchange/learner.cpp ../exchange/timetable.cpp)

@@ -2,7 +2,7 @@
 #include "arrays/connected.h"
 #include "client/attachment.h"
 #include "client/call_site.h"
-#include "client/caller.h"
+#include "client/connection/caller.h"
 #include "client/mapped_range.h"
 
 namespace fdsm {

@@ -3,9 +3,9 @@
 
 #include "client/attachment.h"
 #include "client/call_site.h"
-#include "client/caller.h"
+#include "client/connection/caller.h"
+#include "client/guard/vouching.h"
 #include "client/mapped_range.h"
-#include "client/vouching.h"
 #include "system/environment.h"
 
 namespace fdsm {

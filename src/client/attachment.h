@@ -3,18 +3,18 @@
 
 #include <mutex>
 
-#include "client/caller.h"
-#include "client/confirmation.h"
-#include "client/huddle.h"
+#include "client/arrays/tiles.h"
+#include "client/arrays/views.h"
+#include "client/connection/caller.h"
+#include "client/connection/confirmation.h"
+#include "client/connection/process.h"
 #include "client/inheritance.h"
+#include "client/lanes/huddle.h"
 #include "client/listing.h"
 #include "client/mapping.h"
 #include "client/preparation.h"
-#include "client/private_state.h"
-#include "client/process.h"
+#include "client/reserve/private_state.h"
 #include "client/steps.h"
-#include "client/tiles.h"
-#include "client/views.h"
 #include "fdsm.h"
 
 struct fdsm_handle {};

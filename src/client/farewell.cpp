@@ -5,10 +5,10 @@
 #include <cerrno>
 #include <cstdlib>
 
-#include "client/caller.h"
-#include "client/interposed.h"
-#include "client/thread_timers.h"
-#include "client/vouching.h"
+#include "client/connection/caller.h"
+#include "client/guard/thread_timers.h"
+#include "client/guard/vouching.h"
+#include "client/interpose/interposed.h"
 
 namespace fdsm {
 namespace {

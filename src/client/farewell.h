@@ -1,7 +1,7 @@
 // Tells the node how this process of a rank ends.
 #pragma once
 
-#include "client/node_link.h"
+#include "client/connection/node_link.h"
 #include "job/participant.h"
 
 namespace fdsm {

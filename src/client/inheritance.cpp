@@ -6,10 +6,10 @@
 
 #include "channel/futex.h"
 #include "client/attachment.h"
-#include "client/interposed.h"
+#include "client/guard/thread_timers.h"
+#include "client/interpose/interposed.h"
 #include "client/mapped_range.h"
 #include "client/nameplate.h"
-#include "client/thread_timers.h"
 
 namespace fdsm::inheritance {
 namespace {

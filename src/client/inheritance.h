@@ -3,7 +3,7 @@
 // never sees, and keeps that to its end.
 #pragma once
 
-#include "client/node_link.h"
+#include "client/connection/node_link.h"
 
 namespace fdsm {
 

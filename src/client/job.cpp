@@ -3,9 +3,9 @@
 
 #include "client/attachment.h"
 #include "client/farewell.h"
-#include "client/flushing.h"
-#include "client/thread_timers.h"
-#include "client/vouching.h"
+#include "client/guard/thread_timers.h"
+#include "client/guard/vouching.h"
+#include "client/output/flushing.h"
 #include "job/participant.h"
 #include "job/refused_inputs.h"
 

@@ -2,7 +2,7 @@
 
 #include <cerrno>
 
-#include "client/process.h"
+#include "client/connection/process.h"
 
 namespace fdsm {
 namespace {

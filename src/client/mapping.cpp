@@ -6,12 +6,12 @@
 #include <cstdlib>
 
 #include "arrays/connected.h"
-#include "client/caller.h"
+#include "client/connection/caller.h"
+#include "client/guard/straggler.h"
 #include "client/inheritance.h"
-#include "client/interposed.h"
+#include "client/interpose/interposed.h"
 #include "client/mapped_range.h"
 #include "client/nameplate.h"
-#include "client/straggler.h"
 
 namespace fdsm {
 namespace {

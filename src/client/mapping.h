@@ -1,9 +1,9 @@
 // The block as this process's memory.
 #pragma once
 
-#include "client/direct.h"
-#include "client/guard.h"
-#include "client/views.h"
+#include "client/arrays/views.h"
+#include "client/guard/guard.h"
+#include "client/lanes/direct.h"
 #include "paging/userfault.h"
 
 namespace fdsm {

@@ -5,8 +5,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-#include "client/caller.h"
-#include "client/interposed.h"
+#include "client/connection/caller.h"
+#include "client/interpose/interposed.h"
 #include "paging/userfault.h"
 
 namespace fdsm {

@@ -8,7 +8,7 @@
 #include <climits>
 #include <optional>
 
-#include "client/node_link.h"
+#include "client/connection/node_link.h"
 
 namespace fdsm {
 

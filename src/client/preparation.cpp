@@ -1,7 +1,7 @@
 #include "client/preparation.h"
 
 #include "client/attachment.h"
-#include "client/flushing.h"
+#include "client/output/flushing.h"
 
 namespace fdsm {
 namespace {

@@ -1,7 +1,7 @@
 #include "client/steps.h"
 
 #include "client/attachment.h"
-#include "client/process.h"
+#include "client/connection/process.h"
 
 namespace fdsm {
 namespace {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <tl/expected.hpp>
 
-#include "client/connection.h"
+#include "client/connection/connection.h"
 #include "record/events.h"
 
 namespace fdsm::job {

@@ -3,8 +3,8 @@
 
 #include <variant>
 
+#include "launch/cluster/site.h"
 #include "launch/order.h"
-#include "launch/site.h"
 
 namespace fdsm::launch {
 

@@ -5,7 +5,7 @@
 
 #include "archive/archivist.h"
 #include "launch/order.h"
-#include "launch/supervisor.h"
+#include "launch/processes/supervisor.h"
 
 namespace fdsm::launch {
 

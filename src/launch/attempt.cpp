@@ -4,7 +4,7 @@
 #include <set>
 
 #include "job/presence.h"
-#include "launch/deadlock_check.h"
+#include "launch/reports/deadlock_check.h"
 #include "launch/story.h"
 #include "record/placement.h"
 

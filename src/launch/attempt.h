@@ -1,7 +1,7 @@
 // How this host's ranks fare in one attempt of a job: the casualty that ends it, or their saved finish.
 #pragma once
 
-#include "launch/supervisor.h"
+#include "launch/processes/supervisor.h"
 #include "launch/verdict.h"
 
 namespace fdsm::launch {

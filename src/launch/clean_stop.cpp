@@ -5,7 +5,7 @@
 #include <random>
 
 #include "config/units.h"
-#include "launch/slurm_control.h"
+#include "launch/slurm/slurm_control.h"
 #include "launch/story.h"
 #include "system/clock.h"
 #include "system/environment.h"

@@ -5,14 +5,14 @@
 #include "launch/admission.h"
 #include "launch/archiving.h"
 #include "launch/attempt.h"
-#include "launch/job_watch.h"
-#include "launch/lookout.h"
-#include "launch/lost_cluster.h"
-#include "launch/narrator.h"
+#include "launch/cluster/lost_cluster.h"
+#include "launch/cluster/whereabouts.h"
 #include "launch/preparation.h"
-#include "launch/rank_inputs.h"
+#include "launch/processes/rank_inputs.h"
+#include "launch/reports/job_watch.h"
+#include "launch/reports/lookout.h"
+#include "launch/reports/narrator.h"
 #include "launch/ring.h"
-#include "launch/whereabouts.h"
 
 namespace fdsm::launch {
 

@@ -1,7 +1,7 @@
 // The launcher's ways into the cluster, which outlast any one node.
 #pragma once
 
-#include "launch/supervisor.h"
+#include "launch/processes/supervisor.h"
 
 namespace fdsm::launch {
 

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "launch/site.h"
+#include "launch/cluster/site.h"
 #include "launch/story.h"
 #include "record/placement.h"
 

@@ -2,7 +2,7 @@
 
 #include "arrays/connected.h"
 #include "job/presence.h"
-#include "launch/spreading.h"
+#include "launch/cluster/spreading.h"
 #include "launch/story.h"
 #include "record/placement.h"
 #include "transport/observer.h"

@@ -4,7 +4,7 @@
 #include <future>
 
 #include "job/record.h"
-#include "launch/site.h"
+#include "launch/cluster/site.h"
 
 namespace fdsm::launch {
 

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "launch/process.h"
+#include "launch/processes/process.h"
 #include "system/environment.h"
 
 namespace fdsm::launch {

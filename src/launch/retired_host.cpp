@@ -1,7 +1,7 @@
 #include "launch/retired_host.h"
 
-#include "launch/deadlock_check.h"
 #include "launch/link.h"
+#include "launch/reports/deadlock_check.h"
 #include "launch/story.h"
 #include "system/clock.h"
 

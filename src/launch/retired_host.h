@@ -1,8 +1,8 @@
 // The part in a run of a host that is retired. It takes no ranks, but its nodes may still keep pages.
 #pragma once
 
-#include "launch/supervisor.h"
-#include "launch/whereabouts.h"
+#include "launch/cluster/whereabouts.h"
+#include "launch/processes/supervisor.h"
 
 namespace fdsm::launch {
 

@@ -1,5 +1,5 @@
 // Two ranks' sockets, with the test in between as the network.
-#include "client/socket_lanes.h"
+#include "client/lanes/socket_lanes.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "launch/host_list.h"
+#include "launch/cluster/host_list.h"
 
 #include <gtest/gtest.h>
 

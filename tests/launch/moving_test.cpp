@@ -1,4 +1,4 @@
-#include "launch/moving.h"
+#include "launch/cluster/moving.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "launch/node_count.h"
+#include "launch/cluster/node_count.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "launch/stragglers.h"
+#include "launch/reports/stragglers.h"
 
 #include <gtest/gtest.h>
 

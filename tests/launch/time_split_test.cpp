@@ -3,7 +3,7 @@
 
 #include <ctime>
 
-#include "launch/hot_pages.h"
+#include "launch/reports/hot_pages.h"
 #include "programs/timesheet.h"
 
 namespace fdsm {

@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "client/connection.h"
+#include "client/connection/connection.h"
 #include "job/record.h"
 #include "node/succession.h"
 #include "programs/server.h"

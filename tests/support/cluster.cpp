@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "config/config.h"
-#include "launch/process.h"
+#include "launch/processes/process.h"
 #include "system/files.h"
 
 namespace fdsm::test {

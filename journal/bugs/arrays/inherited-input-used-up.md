@@ -7,7 +7,7 @@
 - **Tried, and taken back:** Every pipe or file that is inherited for reading was treated as standard input is. A second tester
   showed that two jobs which shared a pipe both got all of it, that a named pipe ended for good with its first writer, and that
   hosts with copies of their own could not take over from each other.
-- **Fix:** `launch/rank_inputs` copies only what is the job's alone: a pipe that the command names, with a number of the kind that
+- **Fix:** `launch/processes/rank_inputs` copies only what is the job's alone: a pipe that the command names, with a number of the kind that
   shells choose. A third tester showed that jobs share lower ones, named or not, and that a file must not be opened anew for the first attempt.
   The first attempt gets every other as it is. At a restart, a file whose offset has moved is opened anew, and a
   pipe that has been read is replaced by a trap. Nothing is compared at a restart.

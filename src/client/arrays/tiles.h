@@ -1,0 +1,79 @@
+// The tiled arrays that a handle has open.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "arrays/tiled.h"
+#include "client/arrays/viewers.h"
+
+namespace fdsm {
+
+struct Attachment;
+
+/// This rank's tile of one array. Every rank makes the same calls on its own, from one thread.
+class Tile {
+ public:
+  /// `block` is the mapping. The premises must have room for the cut.
+  Tile(Attachment& self, std::byte* block, arrays::Premises premises, const arrays::Cut& cut);
+
+  /// Moves the cells back into this cut's berths, unless they lie there still.
+  [[nodiscard]] arrays::Checked<void> after_restore();
+  /// Returns a code of the C API.
+  [[nodiscard]] int refresh();
+
+  [[nodiscard]] const arrays::Array& array() const { return premises_.array(); }
+  [[nodiscard]] std::size_t number() const { return premises_.number(); }
+  [[nodiscard]] const arrays::Cut& cut() const { return heading_.cut; }
+  [[nodiscard]] arrays::Patch patch() const { return {tiles_.inner(rank_), tiles_.frame(rank_)}; }
+  [[nodiscard]] std::byte* memory() const { return block_ + berth_; }
+
+ private:
+  /// Offsets are in the block, and of the first set of mailboxes.
+  struct Passage {
+    arrays::Runs runs;
+    std::uint64_t cells = 0;
+    std::uint64_t word = 0;
+  };
+
+  [[nodiscard]] arrays::Checked<bool> in_place() const;
+  void fetch_ahead() const;
+  void declare_mailboxes() const;
+  void store_word(std::uint64_t offset, std::uint64_t value) const;
+
+  Attachment& self_;
+  std::byte* block_;
+  arrays::Premises premises_;
+  arrays::Heading heading_;
+  arrays::Tiles tiles_;
+  std::uint32_t rank_;
+  std::uint64_t berth_ = 0;
+  std::uint64_t set_bytes_ = 0;
+  std::vector<Passage> out_;
+  std::vector<Passage> in_;
+  std::vector<arrays::Runs> wrapped_;  ///< From the tile to its own halos.
+
+  bool words_cleared_ = false;
+  bool sent_ = false;  ///< The exchange timed out, and the next call goes on with it.
+  std::uint64_t exchanges_ = 0;
+};
+
+class OpenTiles {
+ public:
+  /// Returns the tile's id, which is that of an earlier one with the same cut.
+  std::uint64_t add(std::shared_ptr<Tile> tile);
+  void close(NodeLink& link, std::string_view name);
+  /// Null if it has been closed.
+  [[nodiscard]] std::shared_ptr<Tile> find(std::uint64_t id);
+  /// A restore may have brought back another cut. Returns a code of the C API.
+  [[nodiscard]] int after_restore(Attachment& self);
+  [[nodiscard]] Viewers& viewers() { return viewers_; }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::uint64_t, std::shared_ptr<Tile>> tiles_;
+  std::uint64_t last_id_ = 0;
+  Viewers viewers_;
+};
+
+}  // namespace fdsm

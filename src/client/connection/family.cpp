@@ -1,0 +1,349 @@
+#include "client/connection/family.h"
+
+#include <linux/futex.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <boost/container_hash/hash.hpp>
+#include <climits>
+#include <csignal>
+
+#include "channel/ledger.h"
+#include "channel/stake.h"
+#include "client/connection/node_link.h"
+#include "system/unix_socket.h"
+
+namespace fdsm::family {
+
+/// One link. Its thread holds a robust mutex, which the kernel frees at that thread's end, or an exec.
+struct Entry {
+  pthread_mutex_t held;
+  std::atomic<int> thread;  ///< Set last, so the rest is the holder's if this is.
+  std::atomic<bool> tied;
+  std::atomic<std::uint64_t> node_start;
+  std::atomic<std::uint16_t> node;
+
+  [[nodiscard]] bool counts() {
+    const int holder = std::atomic_ref{held.__data.__lock}.load() & FUTEX_TID_MASK;
+    return holder != 0 && holder == thread;
+  }
+};
+
+namespace {
+
+constexpr const char* file_name = "fdsm-family";
+
+/// The node of the family's last mapping or lock.
+struct Home {
+  std::atomic<std::uint64_t> node_start;
+  pid_t pid;
+  std::array<char, PATH_MAX> socket;
+};
+
+struct Record {
+  Ledger ledger;
+  std::uint64_t name;
+  std::atomic<bool> stores_unseen;  ///< Some member's stores are not in the ledger.
+  Home home;
+  std::atomic<std::size_t> used;
+  std::array<Entry, 16384> entries;
+
+  [[nodiscard]] std::span<Entry> in_use() {
+    return std::span{entries}.first(std::min(used.load(), entries.size()));
+  }
+};
+
+constinit std::mutex finding;
+constinit std::atomic<Record*> record{nullptr};  ///< Never unmapped while the process may have links.
+constinit FileMark file;
+constinit std::atomic<Time> answered;      ///< The latest stores that this process has had an answer for.
+constinit std::atomic<unsigned> links{0};  ///< Its parent's count too, in a child of fork.
+
+constinit stake::Holder holder;  ///< This process, while it has a record.
+
+/// The ledger's entries are shared by pids that are far apart, or in different namespaces.
+std::uint64_t told_of(Time loss) {
+  std::uint64_t hash = static_cast<std::uint64_t>((loss - Time{}).count());
+  for (const std::uint64_t word :
+       {holder.pid_namespace, holder.start, static_cast<std::uint64_t>(holder.pid)})
+    boost::hash_combine(hash, word);
+  return hash;
+}
+
+/// Every member is told for itself, since any may act on what its relatives have stored.
+bool has_missed_a_loss() { return record.load()->ledger.lost.load() > answered.load(); }
+
+/// For the process's next program.
+void note_what_was_told() {
+  Ledger& ledger = record.load()->ledger;
+  if (const Time loss = ledger.lost; loss != Time{} && loss <= answered.load())
+    ledger.of(holder.pid).told = told_of(loss);
+}
+
+bool has_stores() { return record.load()->ledger.open() || record.load()->stores_unseen; }
+
+// A lock of this kind is kept by an exec and by no child. So it tells a member's next program from one that
+// was spawned with the descriptor.
+struct flock own_byte() {
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = ::getpid(), .l_len = 1};
+}
+
+void mark_as_member() {
+  const auto byte = own_byte();
+  ::fcntl(descriptor(), F_SETLK, &byte);
+}
+
+bool is_marked(int fd) {
+  auto byte = own_byte();
+  return ::fcntl(fd, F_OFD_GETLK, &byte) == 0 && byte.l_type != F_UNLCK && byte.l_pid == ::getpid();
+}
+
+void leave() {
+  if (descriptor() >= 0) ::close(descriptor());
+  file = {};
+  record = nullptr;
+}
+
+[[maybe_unused]] const bool passes_to_child = run_in_children([] {
+  new (&finding) std::mutex;
+  if (links == 0) return leave();
+  mark_as_member();
+  holder = stake::Holder::self();
+  note_what_was_told();
+});
+
+int kept_by_exec() {
+  std::error_code error;
+  for (std::filesystem::directory_iterator next{"/proc/self/fd", error}, end; !error && next != end;
+       next.increment(error)) {
+    std::error_code closed;
+    const int fd = std::stoi(next->path().filename());
+    if (std::filesystem::read_symlink(*next, closed).native().find(file_name) != std::string::npos &&
+        is_marked(fd))
+      return fd;
+  }
+  return -1;
+}
+
+void hold(Fd found) {
+  ::fcntl(found.get(), F_SETFD, 0);
+  file = FileMark{found.release()};
+}
+
+Result<> adopt(Fd found) {
+  struct stat status{};
+  if (::fstat(found.get(), &status) != 0 || status.st_size != sizeof(Record))
+    return fail("this process has used another version of the library before its exec");
+  void* const memory =
+      map_beyond_lock_limit(nullptr, sizeof(Record), PROT_READ | PROT_WRITE, MAP_SHARED, found.get());
+  if (memory == MAP_FAILED) return fail_errno("cannot map the record of this process's family");
+  record = static_cast<Record*>(memory);
+  hold(std::move(found));
+  return {};
+}
+
+/// It stays a member through an exec.
+void activate(Record& family) {
+  family.ledger.of(::getpid()).active = true;
+  stake::put(holder.pid, holder, family.name);
+}
+
+Result<> find(Fd offered) {
+  const std::lock_guard lock{finding};
+  if (record != nullptr) {
+    std::uint64_t name = 0;
+    if (descriptor() < 0 && ::pread(offered.get(), &name, sizeof name, offsetof(Record, name)) > 0 &&
+        name == record.load()->name)
+      hold(std::move(offered));
+    return {};
+  }
+  holder = stake::Holder::self();
+  const bool at_stake = stake::held(holder);
+  std::array files{Fd{kept_by_exec()}, std::move(offered)};
+  for (Fd& found : files) {
+    if (!found) continue;
+    FDSM_TRY(adopt(std::move(found)));
+    Record& family = *record;
+    const Ledger::Process& own = family.ledger.of(holder.pid);
+    if (at_stake ? stake::held(holder, family.name) : own.active.load()) {
+      if (const Time loss = family.ledger.lost; own.told == told_of(loss)) raise_to(answered, loss);
+      return {};
+    }
+    leave();
+  }
+  auto fresh = create_memory_file(file_name, sizeof(Record));
+  FDSM_TRY(fresh);
+  FDSM_TRY(adopt(std::move(*fresh)));
+  record.load()->name = random_name();
+  // What became of the old family's stores cannot be told. To a node with no account of them, they are lost.
+  if (at_stake) record.load()->ledger.stored = Time{1};
+  return {};
+}
+
+Entry* take_entry(Record& family) {
+  for (Entry& entry : family.in_use()) {
+    if (entry.thread != 0 && ::pthread_mutex_trylock(&entry.held) == EOWNERDEAD)
+      return ::pthread_mutex_consistent(&entry.held), &entry;
+  }
+  const std::size_t index = family.used++;
+  if (index >= family.entries.size()) return nullptr;
+  pthread_mutexattr_t kind{};
+  ::pthread_mutexattr_init(&kind);
+  ::pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED);
+  ::pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
+  ::pthread_mutex_init(&family.entries[index].held, &kind);
+  ::pthread_mutex_lock(&family.entries[index].held);
+  return &family.entries[index];
+}
+
+void move_home(Home& home, const NodeLink& link) {
+  if (home.node_start == link.node_start()) return;
+  home.pid = link.node_pid();
+  home.socket[link.socket_path().native().copy(home.socket.data(), home.socket.size() - 1)] = '\0';
+  home.node_start = link.node_start();
+}
+
+/// `link` leads to another start of a node.
+bool has_ended(const Home& home, const NodeLink& link) {
+  const auto address = UnixAddress::of(home.socket.data());
+  if (link.socket_path() == home.socket.data() || !address) return true;
+  const Fd probe{::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
+  if (::connect(probe.get(), address->get(), address->size()) == 0 || errno == EAGAIN) return false;
+  // After setuid, or a change to the folder, a live one is out of reach too.
+  return errno == ECONNREFUSED || home.pid == 0 || (::kill(home.pid, 0) != 0 && errno == ESRCH);
+}
+
+tl::unexpected<Error> refuse(const std::string& cause, const std::string& remedy) {
+  return fail(cause +
+              ". A process that maps the block or takes locks has all its handles on one node, and so have "
+              "the children that it forks while attached; " +
+              remedy);
+}
+
+}  // namespace
+
+Member::~Member() {
+  if (entry_ == nullptr) return;
+  const std::lock_guard lock{finding};
+  --links;
+  if (!has_stores() && !has_missed_a_loss() && std::ranges::none_of(record.load()->in_use(), &Entry::counts))
+    stake::withdraw(holder);
+}
+
+Result<> Member::enter(Fd offered) {
+  // Closing any descriptor of the file takes the mark away, so this comes first.
+  FDSM_TRY(find(std::move(offered)));
+  mark_as_member();
+  Record& family = *record;
+  // Twice, so that one which is sure to be refused does not get another's lock refused meanwhile.
+  FDSM_TRY(check_others());
+  entry_ = take_entry(family);
+  if (entry_ == nullptr) return fail("this process and its forked children have 16,384 handles already");
+  ++links;
+  entry_->tied = false;
+  entry_->node_start = link_.node_start();
+  entry_->node = raw(link_.node());
+  entry_->thread = ::gettid();
+  FDSM_TRY(check_others());
+  if (link_.channel().came_after_loss) move_home(family.home, link_);
+  stored_before_ = family.ledger.stored;
+  const std::array token{Enclosure::ledger};
+  if (const std::array files{descriptor()}; files[0] >= 0)
+    FDSM_TRY(send_with_files(link_.socket(), std::as_bytes(std::span{token}), files));
+  // A child has its hidden handle whether or not it has any use for the block. If it stores, its node
+  // activates it.
+  if (const std::lock_guard lock{finding};
+      link_.role() != NodeLink::Role::heir || !link_.channel().seen_by_node)
+    activate(family);
+  link_.channel().holder = holder;
+  link_.channel().family_name = family.name;
+  link_.channel().process_name = process_name();
+  return {};
+}
+
+Result<> Member::check_others() {
+  Record& family = *record;
+  for (Entry& other : family.in_use()) {
+    if (other.counts() && other.tied && other.node_start != link_.node_start()) {
+      return refuse("this process or its family uses the node at " + std::string{family.home.socket.data()},
+                    "attach there, or fork before attaching");
+    }
+  }
+  // Afterwards, since a member's stores are noted before it ends.
+  if (!has_stores() || family.home.node_start == link_.node_start()) return {};
+  if (has_ended(family.home, link_)) return link_.channel().came_after_loss = true, Result<>{};
+  return refuse("this process or its family has unconfirmed stores on the node at " +
+                    std::string{family.home.socket.data()},
+                "attach there and detach first");
+}
+
+// Each side shows itself before it looks for the other.
+Result<> Member::tie() {
+  // A link that is lost has left its entry, and no call on it succeeds.
+  if (tied_ || !link_.usable()) return {};
+  const std::lock_guard lock{mutex_};
+  if (tied_) return {};
+  entry_->tied = true;
+  for (Entry& other : record.load()->in_use()) {
+    if (!other.counts() || other.node_start == link_.node_start()) continue;
+    entry_->tied = false;
+    return refuse("this process or its family has a handle on node " + std::to_string(other.node) +
+                      " of this or another cluster too",
+                  "detach that one, or fork before attaching");
+  }
+  move_home(record.load()->home, link_);
+  tied_ = true;
+  return {};
+}
+
+void Member::will_map() const {
+  if (!link_.is_rank() && link_.channel().has_ledger) return;
+  record.load()->stores_unseen = true;
+  if (link_.is_rank()) activate(*record);
+}
+
+void Member::detached() const {
+  link_.channel().detached = true;
+  raise_to(record.load()->ledger.settled, stored_before_);
+  const auto ties = [this](Entry& other) { return &other != entry_ && other.counts() && other.tied; };
+  if (std::ranges::none_of(record.load()->in_use(), ties)) record.load()->stores_unseen = false;
+}
+
+void Member::catch_up() const {
+  if (!has_missed_a_loss()) return;
+  link_.channel().lost = record.load()->ledger.lost.load();
+  link_.channel().fence("its family lost stores that it had not synced");
+}
+
+bool Member::owes_answer() const {
+  return has_stores() || has_missed_a_loss() || link_.channel().lost.load() > answered.load();
+}
+
+bool Member::has_lost_stores() const {
+  const Ledger& ledger = record.load()->ledger;
+  return link_.channel().came_after_loss || ledger.lost.load() > ledger.settled.load();
+}
+
+void settle(Channel& channel, Time stored) {
+  if (stored == Time{}) return;
+  // First, since a node takes an open ledger with no account for a loss. It may not have been given the file.
+  Record* const family = record;
+  if (family != nullptr) {
+    if (stored == channel.lost.load()) raise_to(family->ledger.lost, stored);
+    raise_to(family->ledger.settled, stored);
+  }
+  raise_to(channel.confirmed, stored);
+  raise_to(answered, stored);
+  if (family != nullptr) note_what_was_told();
+}
+
+std::optional<std::string> home_socket() {
+  Record* const family = record;
+  const auto ties = [](Entry& entry) { return entry.counts() && entry.tied; };
+  if (family == nullptr || std::ranges::none_of(family->in_use(), ties)) return std::nullopt;
+  return family->home.socket.data();
+}
+
+int descriptor() { return file.intact() ? file.fd() : -1; }
+
+}  // namespace fdsm::family

@@ -1,0 +1,126 @@
+// Serves OpenMP's locks in the block. One runtime keeps only an index into a table of its process there, and
+// another sleeps where no other node could wake it. A process may have several, each with its own locks.
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "client/connection/process.h"
+#include "client/interpose/interposed.h"
+#include "client/interpose/loaded_object.h"
+#include "client/interpose/shared_objects.h"
+#include "client/mapped_range.h"
+
+namespace fdsm {
+namespace {
+
+using shared::NestableLock;
+using shared::PlainLock;
+
+/// Each function takes the lock, and perhaps a hint, and returns an int or nothing.
+using AnyCall = int(void* lock, std::uintptr_t hint);
+
+struct Function {
+  const char* name;  ///< Fortran's has an underscore more.
+  int (*on_block)(void* lock);
+};
+
+template <class Lock>
+constexpr std::array<int (*)(void*), 4> actions{
+    [](void* lock) { return new (lock) Lock, 0; },
+    [](void* lock) { return static_cast<Lock*>(lock)->lock(), 0; },
+    [](void* lock) { return static_cast<Lock*>(lock)->unlock(), 0; },
+    [](void* lock) { return static_cast<int>(static_cast<Lock*>(lock)->try_lock()); }};
+enum Action : std::uint8_t { clear, set, unset, test };
+
+// A runtime may have one empty function for destroying both kinds, so that must not depend on the kind.
+constexpr auto nothing = [](void*) { return 0; };
+
+constexpr std::array functions{Function{"omp_init_lock", actions<PlainLock>[clear]},
+                               Function{"omp_init_lock_with_hint", actions<PlainLock>[clear]},
+                               Function{"omp_set_lock", actions<PlainLock>[set]},
+                               Function{"omp_unset_lock", actions<PlainLock>[unset]},
+                               Function{"omp_test_lock", actions<PlainLock>[test]},
+                               Function{"omp_destroy_lock", nothing},
+                               Function{"omp_init_nest_lock", actions<NestableLock>[clear]},
+                               Function{"omp_init_nest_lock_with_hint", actions<NestableLock>[clear]},
+                               Function{"omp_set_nest_lock", actions<NestableLock>[set]},
+                               Function{"omp_unset_nest_lock", actions<NestableLock>[unset]},
+                               Function{"omp_test_nest_lock", actions<NestableLock>[test]},
+                               Function{"omp_destroy_nest_lock", nothing}};
+
+// Each binary Python package may bring its own.
+constexpr std::size_t most_runtimes = 128;
+constexpr std::size_t entries_a_runtime = 2 * functions.size();
+constinit std::array<AnyCall*, most_runtimes * entries_a_runtime> originals{};
+
+[[gnu::noinline]] int serve(void* lock, std::uintptr_t hint, std::size_t entry) {
+  return in_block(lock) ? functions[entry % functions.size()].on_block(lock) : originals[entry](lock, hint);
+}
+
+template <std::size_t entry>
+int stand_in(void* lock, std::uintptr_t hint) {
+  return serve(lock, hint, entry);
+}
+
+constexpr auto stand_ins = []<std::size_t... entry>(std::index_sequence<entry...>) {
+  return std::array<AnyCall*, originals.size()>{stand_in<entry>...};
+}(std::make_index_sequence<originals.size()>{});
+
+/// The entry of the function by which a runtime is known.
+constexpr std::size_t telltale = 2;
+static_assert(std::string_view{functions[telltale].name} == "omp_set_lock");
+
+/// Null unless the object is a runtime: libgomp, libomp, libiomp5, libnvomp, or a Python package's copy.
+AnyCall* telltale_of(const LoadedObject& object) {
+  const std::string_view file = object.path().substr(object.path().rfind('/') + 1);
+  return file.find("omp") == std::string_view::npos
+             ? nullptr
+             : reinterpret_cast<AnyCall*>(object.function(functions[telltale].name));
+}
+
+bool is_stand_in(AnyCall* function) { return std::ranges::find(stand_ins, function) != stand_ins.end(); }
+
+/// Those that the runtime has been given, or else those of no runtime that is still loaded.
+std::size_t first_entry_for(AnyCall* runtime) {
+  for (std::size_t first = 0; first < originals.size(); first += entries_a_runtime) {
+    if (originals[first + telltale] == runtime) return first;
+  }
+  for (std::size_t first = 0; first < originals.size(); first += entries_a_runtime) {
+    const auto has_them = [&](const LoadedObject& object) {
+      AnyCall* const other = telltale_of(object);
+      return other != nullptr &&
+             (other == originals[first + telltale] || other == stand_ins[first + telltale]);
+    };
+    if (!any_loaded_object(has_them)) return first;
+  }
+  end_process("it has too many OpenMP runtimes for their locks to be served");
+}
+
+void add_routes(const LoadedObject& object, std::vector<Route>& routes) {
+  AnyCall* const runtime = telltale_of(object);
+  if (runtime == nullptr || is_stand_in(runtime)) return;
+  const std::size_t first = first_entry_for(runtime);
+  for (std::size_t index = 0; index < entries_a_runtime; ++index) {
+    const std::string name = functions[index % functions.size()].name;
+    void* const original = object.function(index < functions.size() ? name : name + "_");
+    if (is_stand_in(reinterpret_cast<AnyCall*>(original))) continue;  // Another thread is at it too.
+    originals[first + index] = reinterpret_cast<AnyCall*>(original);
+    routes.push_back({original, reinterpret_cast<void*>(stand_ins[first + index])});
+  }
+}
+
+}  // namespace
+
+// This may run among the constructors of objects that are being loaded. Opening one of those, even with
+// RTLD_NOLOAD, would run its own out of turn.
+void step_in_front_of_openmp() {
+  std::vector<Route> routes;
+  any_loaded_object([&](const LoadedObject& object) {
+    add_routes(object, routes);
+    return false;
+  });
+  if (!routes.empty() && !divert(routes))
+    say("OpenMP's locks will not work in the block, since this system forbids rebinding them");
+}
+
+}  // namespace fdsm

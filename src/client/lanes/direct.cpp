@@ -1,0 +1,123 @@
+#include "client/lanes/direct.h"
+
+#include "client/connection/caller.h"
+#include "client/lanes/lull.h"
+
+namespace fdsm {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration lane_poll = 1ms;
+/// Nothing wakes it for news from its node, or for the store of another rank there.
+constexpr Duration lane_nap = 200us;
+/// After this its node takes over, which ends the import.
+constexpr Duration patience_for_a_word = 20ms;
+constexpr Duration patience_for_strips = 2ms;
+constexpr Duration patience_for_each_page = 10us;
+
+void run_through(const Task& task) { task.handle().resume(); }
+
+}  // namespace
+
+void Direct::connect(RankLanes& lanes) {
+  if (tried_to_connect_ || !link_.channel().roster.invited) return;
+  tried_to_connect_ = true;
+  if (link_.channel().unmaps.wanted && pages_.open() && lanes.start()) lanes_ = &lanes;
+  if (lanes_) executor_.connect(*lanes_);
+}
+
+void Direct::give() {
+  if (!std::exchange(given_, true)) run_through(executor_.give());
+}
+
+void Direct::pump() {
+  if (!lanes_) return;
+  give();
+  run_through(executor_.take());
+  given_ = false;
+}
+
+bool Direct::arrive(std::uint32_t site) {
+  if (!std::exchange(at_barrier_, true)) executor_.barrier(site);
+  // Its node may be keeping a page for it, which other ranks wait for.
+  if (link_.channel().stirs != stirs_ && executor_.pages_spent() >= Unmaps::longest_run)
+    std::ignore = Caller{link_, {}}.make(call::Beats{});
+  if (busy()) give();
+  return executor_.calls_node({.wait = {.site = site}});
+}
+
+void Direct::call_node() {
+  link_.about_to_meet();
+  std::ignore = Caller{link_, {}}.make(call::Beats{});
+  link_.finish_unmapping();
+}
+
+void Direct::log(const Roster::Beat& beat) {
+  if (executor_.log(beat)) call_node();
+}
+
+template <class Done>
+bool Direct::pump_until(Duration patience, Done done) {
+  pump();
+  if (done()) return true;
+  const Time began = boot_time();
+  Duration waited{};
+  bool over = false;
+  for (; !over && waited < patience; waited = boot_time() - began) {
+    if (!lull(waited, lane_poll)) lanes_->sleep(lane_nap);
+    pump();
+    over = done();
+  }
+  link_.channel().note_wait(waited);
+  return over;
+}
+
+void Direct::leave() {
+  at_barrier_ = false;
+  if (!lanes_) return;
+  if (given_) pump();
+  stirs_ = link_.channel().stirs;
+  const Duration patience = lanes_->patience(patience_for_strips) +
+                            patience_for_each_page * static_cast<int>(executor_.pages_due());
+  if (!pump_until(patience, [&] { return executor_.pages_due() == 0 && !lanes_->sending(); }))
+    executor_.go_on();
+}
+
+bool Direct::wait(call::Wait wait) {
+  const bool first = executor_.begins_round(wait.value);
+  executor_.wait(wait);
+  if (!busy()) return false;
+  const auto is_written_here = [&] {
+    const PageState::Value state = link_.table().state(wait.page);
+    return state == PageState::gated || state == PageState::lent_writable;
+  };
+  if (first) {
+    pump();
+    const Roster::Beat beat{true, wait};
+    const std::uint64_t stirs = link_.channel().stirs;
+    const bool stirred = std::exchange(stirs_, stirs) != stirs;
+    const bool wanted = executor_.calls_node(beat);
+    if (executor_.log(beat) || wanted || stirred) {
+      if (!imports(wait.page) && !is_written_here()) return false;
+      call_node();
+    }
+  } else {
+    std::ignore = executor_.log({true, wait});
+  }
+  bool reached = false;
+  const auto settled = [&] {
+    if (imports(wait.page)) return reached = executor_.reached(wait);
+    const std::optional<std::uint64_t> word = link_.peek(wait.page, wait.offset);
+    reached = word && *word >= wait.value;
+    return reached || !is_written_here();
+  };
+  if (!settled()) {
+    const Duration patience = lanes_->patience(patience_for_a_word);
+    std::ignore = pump_until(Caller{link_, {}}.can_spare(patience) ? patience : lane_nap, settled);
+  }
+  if (reached) leave();
+  return reached;
+}
+
+}  // namespace fdsm

@@ -1,0 +1,73 @@
+// All of a rank's lanes: rings to ranks of its machine, and sockets to the rest. Strips and the notes of
+// meetings share them, and so share packets.
+#pragma once
+
+#include "client/connection/node_link.h"
+#include "client/lanes/ring_lanes.h"
+#include "collective/lane_meetings.h"
+#include "wire/buffer.h"
+
+namespace fdsm {
+
+class RankLanes final : public Lanes {
+ public:
+  explicit RankLanes(const NodeLink& link) : link_(link) {}
+
+  /// For one thread at a time. False if another has them.
+  [[nodiscard]] bool take() { return !taken_.exchange(true); }
+  void give_back() { taken_.store(false, std::memory_order_release); }
+
+  /// Makes them, the first time. False if there can be none.
+  [[nodiscard]] bool start();
+  /// Until then, flush() lets nothing go by a socket.
+  void hold_packets() { holds_packets_ = true; }
+  void release_packets();
+  /// How long to wait for another rank, if that is `nearby` on one machine. Delays add up from rank to rank,
+  /// and giving up costs round trips too. See journal/runs/hundred-nodes.md.
+  [[nodiscard]] Duration patience(Duration nearby) const {
+    return nearby + 64 * link_.channel().roster.distance.load();
+  }
+
+  void send(const LaneAddress& to, const LaneNote& note);
+  /// As receive(), which gets the other records later.
+  void receive_notes();
+  /// Those that either has found. The caller clears it.
+  [[nodiscard]] std::vector<LaneNote>& notes() { return notes_; }
+  /// If set, it is called as soon as there are any. It may send.
+  std::function<void()> on_notes;
+
+  [[nodiscard]] LaneAddress address() const override { return address_; }
+  [[nodiscard]] Lane open(const LaneAddress& other) override;
+  void send(Lane lane, const LaneRecord& record, const Payload& payload) override;
+  void forget(std::span<const std::byte> bytes) override;
+  void flush() override;
+  void receive(std::vector<Arrival>& arrivals) override;
+  [[nodiscard]] bool sending() const override { return uses_sockets_ && sockets_->sending(); }
+  void sleep(Duration most) override;
+
+ private:
+  struct Kept {
+    Lane lane{};
+    LaneRecord record;
+    std::vector<std::byte> bytes;
+  };
+
+  void fetch(std::vector<Arrival>& arrivals);
+
+  const NodeLink& link_;
+  std::atomic<bool> taken_{false};
+  bool started_ = false;
+  LaneAddress address_;
+  std::unique_ptr<RingLanes> rings_;
+  std::unique_ptr<Lanes> sockets_;
+  bool uses_rings_ = false;
+  bool uses_sockets_ = false;
+  bool holds_packets_ = false;
+  wire::Buffer encoded_;
+  std::vector<LaneNote> notes_;
+  std::vector<Arrival> fetched_;
+  std::vector<Kept> kept_;
+  std::vector<Kept> handed_out_;
+};
+
+}  // namespace fdsm

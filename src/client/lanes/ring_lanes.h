@@ -1,0 +1,64 @@
+// Lanes between the processes of one machine. Each has a segment of shared memory with a ring of records for
+// each of its peers, and with the pages that it has sent, which all their readers copy from one place.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "client/lanes/segment.h"
+#include "direct/lanes.h"
+
+namespace fdsm {
+
+class RingLanes final : public Lanes {
+ public:
+  /// Null on failure.
+  [[nodiscard]] static std::unique_ptr<RingLanes> create();
+
+  /// Of its `way`, only the first word is used.
+  [[nodiscard]] LaneAddress address() const override { return {own_.name(), {own_.name()}}; }
+  [[nodiscard]] Lane open(const LaneAddress& other) override;
+  /// False for a process on another machine, or in another IPC namespace.
+  [[nodiscard]] bool reaches(const LaneAddress& other) {
+    return static_cast<bool>(peers_[raw(open(other))].segment);
+  }
+  /// A payload of edition zero is copied into the ring, and breaks the lane if there is no room.
+  void send(Lane lane, const LaneRecord& record, const Payload& payload) override;
+  void forget(std::span<const std::byte> bytes) override;
+  void flush() override;
+  void receive(std::vector<Arrival>& arrivals) override;
+  void sleep(Duration most) override;
+
+ private:
+  struct Entry;
+  struct Ring;
+  struct Outbox;
+  struct Peer {
+    std::uint64_t name = 0;
+    Segment segment;
+    Ring* out = nullptr;  ///< Null once the lane is broken.
+    Ring* in = nullptr;
+    std::uint64_t written = 0;
+    std::uint64_t room_until = 0;
+    std::uint64_t read = 0;
+    std::uint32_t rings_seen = 0;
+    bool unflushed = false;
+  };
+  struct Buffer {
+    std::uint64_t offset = 0;
+    std::uint64_t edition = 0;
+  };
+
+  explicit RingLanes(Segment own) : own_(std::move(own)) {}
+  [[nodiscard]] static Outbox& outbox(const Segment& segment);
+  /// Its place in the segment, or zero if there is no room.
+  [[nodiscard]] std::uint64_t stage(const Payload& payload);
+  [[nodiscard]] Ring* inbound(Peer& peer) const;
+
+  Segment own_;
+  std::vector<Peer> peers_;
+  std::map<std::pair<const std::byte*, std::size_t>, Buffer> buffers_;
+  std::map<std::uint64_t, std::size_t> taken_;  ///< Their sizes, by offset.
+};
+
+}  // namespace fdsm

@@ -1,0 +1,348 @@
+// Two addresses have one connection, ever, so no nonce is used twice. The lower name dials.
+#include "client/lanes/socket_lanes.h"
+
+#include <poll.h>
+
+#include <deque>
+#include <list>
+
+#include "client/connection/file_mark.h"
+#include "system/clock.h"
+#include "wire/buffer.h"
+#include "wire/cipher.h"
+
+namespace fdsm {
+namespace {
+
+/// The program needs descriptors too.
+constexpr std::size_t most_connections = 192;
+constexpr std::size_t most_callers = 64;
+/// So much is sealed and sent at once, so that the other end works on it while the rest is encrypted.
+constexpr std::size_t full_frame = 64 << 10;
+constexpr std::size_t least_read = 16 << 10;
+constexpr std::size_t longest_trimmed = 4 * page_size;
+constexpr Duration stall = std::chrono::milliseconds{10};
+/// A lane on which more than this waits has failed.
+constexpr std::size_t most_queued = std::size_t{256} << 20;
+
+/// As it lies in a LaneAddress.
+struct SocketWay {
+  wire::Cipher::Secret secret{};
+  Endpoint end;
+
+  static constexpr std::size_t first_word = 2;
+  static SocketWay of(const LaneAddress& address) {
+    SocketWay way;
+    std::memcpy(static_cast<void*>(&way), &address.way[first_word], sizeof way);
+    return way;
+  }
+};
+static_assert(sizeof(SocketWay) <= sizeof(LaneAddress::way) - 8 * SocketWay::first_word);
+
+using SealedLength = std::uint32_t;
+
+struct LaneHello {
+  std::uint64_t name;
+  std::array<std::byte, wire::Cipher::tag_size> empty_frame;
+};
+
+/// Its size is a multiple of the cipher's block.
+struct alignas(16) RecordHead {
+  LaneRecord record;
+  std::uint32_t bytes = 0;
+  std::uint32_t zeros = 0;  ///< They follow those, and are not sent.
+};
+
+/// No child of fork keeps it, and it is not closed if the number has become the program's.
+class OwnSocket {
+ public:
+  explicit OwnSocket(Fd socket) : mark_(socket.release()) {}
+  OwnSocket(const OwnSocket&) = delete;
+  OwnSocket& operator=(const OwnSocket&) = delete;
+  ~OwnSocket() {
+    if (intact()) ::close(fd());
+  }
+  [[nodiscard]] int fd() const { return mark_.fd(); }
+  [[nodiscard]] bool intact() const { return mark_.intact(); }
+
+ private:
+  FileMark mark_;
+  KeptFromChildren only_here_{mark_.fd()};
+};
+
+std::unique_ptr<OwnSocket> own_stream(Fd socket) {
+  const int on = 1;
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  widen_window(socket.get());
+  return std::make_unique<OwnSocket>(std::move(socket));
+}
+
+/// A small strip is padded to a page, which would take three packets of an ordinary network.
+std::size_t zeros_ending(wire::Bytes bytes) {
+  static constexpr std::array<std::byte, 64> line{};
+  std::size_t zeros = 0;
+  while (bytes.size() <= longest_trimmed && zeros + line.size() <= bytes.size() &&
+         std::memcmp(bytes.last(zeros + line.size()).data(), line.data(), line.size()) == 0)
+    zeros += line.size();
+  return zeros;
+}
+
+bool is_just_busy() { return errno == EAGAIN || errno == EINTR; }
+
+class SocketLane {
+ public:
+  SocketLane(const LaneAddress& own, const LaneAddress& other)
+      : name_(other.name),
+        ours_(SocketWay::of(own).secret, SocketWay::of(other).secret),
+        theirs_(SocketWay::of(other).secret, SocketWay::of(own).secret) {}
+
+  [[nodiscard]] std::uint64_t name() const { return name_; }
+  [[nodiscard]] bool awaits_call() const { return !failed_ && !socket_; }
+  [[nodiscard]] bool sending() const { return sent_ < sealed_; }
+  /// Nobody should wait for one that a firewall holds up, or whose other end has stopped.
+  [[nodiscard]] bool draining() const { return sending() && boot_time() - moved_at_ < stall; }
+  [[nodiscard]] pollfd wanted() const {
+    return {.fd = socket_ ? socket_->fd() : -1,
+            .events = static_cast<short>(POLLIN | (sending() ? POLLOUT : 0))};
+  }
+
+  void dial(const LaneAddress& own, const Endpoint& other) {
+    const SocketAddress from{Endpoint{SocketWay::of(own).end.host}};
+    const SocketAddress to{other};
+    Fd socket = tcp_socket(to.any.sa_family);
+    const int on = 1;
+    ::setsockopt(socket.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
+    if (from.any.sa_family == to.any.sa_family && ::bind(socket.get(), &from.any, sizeof from) != 0)
+      return fail();
+    LaneHello hello{own.name, {}};
+    if ((::connect(socket.get(), &to.any, sizeof to) != 0 && errno != EINPROGRESS) ||
+        !ours_.seal(hello.empty_frame.data()))
+      return fail();
+    socket_ = own_stream(std::move(socket));
+    out_.append(&hello, sizeof hello);
+    sealed_ = out_.size();
+  }
+
+  void take_call(const LaneHello& hello, std::unique_ptr<OwnSocket> socket) {
+    if (awaits_call() && theirs_.open(hello.empty_frame, nullptr)) socket_ = std::move(socket);
+  }
+
+  void add(const LaneRecord& record, wire::Bytes bytes) {
+    if (failed_ || out_.size() + bytes.size() > most_queued) return fail();
+    if (const SealedLength unknown = 0; out_.size() == sealed_) out_.append(&unknown, sizeof unknown);
+    const std::size_t zeros = zeros_ending(bytes);
+    bytes = bytes.first(bytes.size() - zeros);
+    const RecordHead head{record, static_cast<std::uint32_t>(bytes.size()),
+                          static_cast<std::uint32_t>(zeros)};
+    for (const wire::Bytes part : {wire::Bytes{std::as_bytes(std::span{&head, 1})}, bytes}) {
+      if (!ours_.encrypt(part, out_.room(part.size()))) return fail();
+      out_.extend(part.size());
+    }
+    if (out_.size() - sealed_ >= full_frame) flush();
+  }
+
+  void flush() {
+    if (out_.size() > sealed_) {
+      if (!ours_.seal(out_.room(wire::Cipher::tag_size))) return fail();
+      out_.extend(wire::Cipher::tag_size);
+      const auto length = static_cast<SealedLength>(out_.size() - sealed_ - sizeof(SealedLength));
+      std::memcpy(out_.data() + std::exchange(sealed_, out_.size()), &length, sizeof length);
+      write();
+    }
+  }
+
+  void write() {
+    if (!socket_ || !sending()) return;
+    if (!socket_->intact()) return fail();
+    const ssize_t count = ::send(socket_->fd(), out_.data() + sent_, sealed_ - sent_, MSG_NOSIGNAL);
+    if (count < 0) return is_just_busy() ? void() : fail();
+    sent_ += static_cast<std::size_t>(count);
+    if (sent_ < out_.size()) return void(moved_at_ = boot_time());
+    out_.clear(SIZE_MAX);
+    sent_ = sealed_ = 0;
+  }
+
+  void read(Lanes::Lane self, std::vector<Lanes::Arrival>& arrivals) {
+    if (!socket_ || !socket_->intact()) return fail();
+    padded_in_use_ = 0;
+    in_.drop_front(std::exchange(opened_, 0));
+    for (std::size_t room = least_read;; room *= 4) {
+      room = std::max(room, in_.spare());
+      const ssize_t count = ::recv(socket_->fd(), in_.room(room), room, 0);
+      if (count == 0 || (count < 0 && !is_just_busy())) fail();
+      if (count > 0) in_.extend(static_cast<std::size_t>(count));
+      if (std::cmp_less(count, room) || in_.size() > most_queued) break;
+    }
+    for (SealedLength length = 0; in_.size() - opened_ >= sizeof length; opened_ += sizeof length + length) {
+      std::memcpy(&length, in_.data() + opened_, sizeof length);
+      if (length > most_queued + full_frame) return fail();
+      if (in_.size() - opened_ - sizeof length < length) return;
+      std::byte* const frame = in_.data() + opened_ + sizeof length;
+      if (!theirs_.open({frame, length}, frame) ||
+          !split({frame, length - wire::Cipher::tag_size}, self, arrivals))
+        return fail();
+    }
+  }
+
+  void fail() {
+    failed_ = true;
+    socket_.reset();
+    out_.clear();
+    sent_ = sealed_ = 0;
+  }
+
+ private:
+  bool split(wire::Bytes plain, Lanes::Lane self, std::vector<Lanes::Arrival>& arrivals) {
+    for (RecordHead head; plain.size() >= sizeof head; plain = plain.subspan(sizeof head + head.bytes)) {
+      std::memcpy(static_cast<void*>(&head), plain.data(), sizeof head);
+      if (head.bytes > plain.size() - sizeof head || head.zeros > longest_trimmed) return false;
+      const wire::Bytes sent = plain.subspan(sizeof head, head.bytes);
+      arrivals.push_back({self, head.record, head.zeros == 0 ? sent : pad(sent, head.zeros)});
+    }
+    return plain.empty();
+  }
+
+  wire::Bytes pad(wire::Bytes bytes, std::size_t zeros) {
+    if (padded_in_use_ == padded_.size()) padded_.emplace_back();
+    std::vector<std::byte>& whole = padded_[padded_in_use_++];
+    whole.resize(bytes.size() + zeros);
+    std::memcpy(whole.data(), bytes.data(), bytes.size());
+    std::memset(&whole[bytes.size()], 0, zeros);
+    return whole;
+  }
+
+  std::uint64_t name_;
+  wire::Cipher ours_;
+  wire::Cipher theirs_;
+  std::unique_ptr<OwnSocket> socket_;
+  bool failed_ = false;
+  wire::Buffer out_;
+  std::size_t sent_ = 0;
+  std::size_t sealed_ = 0;  ///< An unfinished frame follows.
+  Time moved_at_{};
+  wire::Buffer in_;
+  std::size_t opened_ = 0;  ///< The last arrivals point into so much of it, and into these.
+  std::vector<std::vector<std::byte>> padded_;
+  std::size_t padded_in_use_ = 0;
+};
+
+class SocketLanes final : public Lanes {
+ public:
+  SocketLanes(Fd listener, const LaneAddress& address) : listener_(std::move(listener)), address_(address) {}
+
+  [[nodiscard]] LaneAddress address() const override { return address_; }
+
+  Lane open(const LaneAddress& other) override {
+    const auto index = static_cast<std::uint32_t>(find(other.name) - lanes_.begin());
+    if (index < lanes_.size()) return Lane{index};
+    SocketLane& lane = lanes_.emplace_back(address_, other);
+    const Endpoint end = SocketWay::of(other).end;
+    if (end.port == 0 || other.name == address_.name || lanes_.size() > most_connections) {
+      lane.fail();
+    } else if (address_.name < other.name) {
+      lane.dial(address_, end);
+    }
+    return Lane{index};
+  }
+
+  void send(Lane lane, const LaneRecord& record, const Payload& payload) override {
+    lanes_.at(raw(lane)).add(record, payload.bytes);
+    if (record.kind == LaneRecord::Kind::meeting) urgent_.push_back(lane);
+  }
+
+  void flush() override {
+    for (const Lane lane : urgent_) lanes_[raw(lane)].flush();
+    urgent_.clear();
+    std::ranges::for_each(lanes_, &SocketLane::flush);
+  }
+
+  void receive(std::vector<Arrival>& arrivals) override {
+    if (wait({}) <= 0 && callers_.empty()) return;
+    for (std::uint32_t index = 0; index < lanes_.size(); ++index) {
+      if ((wanted_[index].revents & POLLOUT) != 0) lanes_[index].write();
+      if ((wanted_[index].revents & ~POLLOUT) != 0) lanes_[index].read(Lane{index}, arrivals);
+    }
+    if (wanted_.size() > lanes_.size()) take_calls();
+  }
+
+  [[nodiscard]] bool sending() const override { return std::ranges::any_of(lanes_, &SocketLane::draining); }
+  void sleep(Duration most) override { wait(most); }
+
+ private:
+  struct Caller {
+    std::unique_ptr<OwnSocket> socket;
+    LaneHello hello{};
+    std::size_t heard = 0;
+  };
+
+  std::deque<SocketLane>::iterator find(std::uint64_t name) {
+    return std::ranges::find(lanes_, name, &SocketLane::name);
+  }
+
+  // Unlike epoll, this leaves nothing on the sockets that each sender would have to wake.
+  int wait(Duration most) {
+    wanted_.clear();
+    for (const SocketLane& lane : lanes_) wanted_.push_back(lane.wanted());
+    if (std::ranges::any_of(lanes_, &SocketLane::awaits_call)) {
+      wanted_.push_back({.fd = listener_.fd(), .events = POLLIN});
+      for (const Caller& caller : callers_) {
+        if (caller.heard < sizeof caller.hello)
+          wanted_.push_back({.fd = caller.socket->fd(), .events = POLLIN});
+      }
+    }
+    if (most <= Duration{}) return ::poll(wanted_.data(), wanted_.size(), 0);
+    const timespec limit = to_timespec(most);
+    return ::ppoll(wanted_.data(), wanted_.size(), &limit, nullptr);
+  }
+
+  void take_calls() {
+    for (std::size_t more = wanted_[lanes_.size()].revents != 0 ? most_callers : 0;
+         more > 0 && listener_.intact(); --more) {
+      Fd socket{::accept4(listener_.fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
+      if (!socket) break;
+      callers_.push_back({own_stream(std::move(socket))});
+      if (callers_.size() > most_callers) callers_.pop_front();
+    }
+    callers_.remove_if([&](Caller& caller) { return hear(caller); });
+  }
+
+  /// True once the caller is done with. One whose lane is not open at this end yet has to wait.
+  bool hear(Caller& caller) {
+    if (const auto rest = std::as_writable_bytes(std::span{&caller.hello, 1}).subspan(caller.heard);
+        !rest.empty()) {
+      const ssize_t count =
+          caller.socket->intact() ? ::recv(caller.socket->fd(), rest.data(), rest.size(), 0) : 0;
+      if (count <= 0) return count == 0 || !is_just_busy();
+      caller.heard += static_cast<std::size_t>(count);
+    }
+    const auto lane = find(caller.hello.name);
+    if (caller.heard < sizeof caller.hello || lane == lanes_.end()) return false;
+    lane->take_call(caller.hello, std::move(caller.socket));
+    return true;
+  }
+
+  OwnSocket listener_;
+  LaneAddress address_;
+  std::deque<SocketLane> lanes_;
+  std::vector<Lane> urgent_;  ///< What waits in these has further hops to make.
+  std::list<Caller> callers_;
+  std::vector<pollfd> wanted_;
+};
+
+}  // namespace
+
+std::unique_ptr<Lanes> make_socket_lanes(const HostAddress& host, LaneAddress base) {
+  if (host == HostAddress{} || !wire::Cipher::available()) return nullptr;
+  const SocketAddress place{Endpoint{host}};
+  Fd listener = tcp_socket(place.any.sa_family);
+  SocketWay way;
+  if (!listener || ::bind(listener.get(), &place.any, sizeof place) != 0 ||
+      ::listen(listener.get(), most_connections) != 0 ||
+      ::getentropy(way.secret.data(), way.secret.size()) != 0)
+    return nullptr;
+  way.end = own_end(listener.get());
+  std::memcpy(&base.way[SocketWay::first_word], &way, sizeof way);
+  return std::make_unique<SocketLanes>(std::move(listener), base);
+}
+
+}  // namespace fdsm

@@ -1,0 +1,101 @@
+// C's FILEs, and C++'s standard streams.
+#include <poll.h>
+#include <stdio_ext.h>
+
+#include <ostream>
+#include <set>
+#include <thread>
+
+#include "client/guard/program_threads.h"
+#include "client/guard/thread_timers.h"
+#include "client/interpose/interposed.h"
+#include "client/output/flushing.h"
+
+// NOLINTBEGIN(*-reserved-identifier,*-identifier-naming,cert-dcl*): glibc exports these, with no header.
+extern "C" {
+extern FILE* _IO_iter_begin();
+extern FILE* _IO_iter_next(FILE* file);
+extern void _IO_list_lock();
+extern void _IO_list_unlock();
+}
+// NOLINTEND(*-reserved-identifier,*-identifier-naming,cert-dcl*)
+
+namespace fdsm::flushing {
+namespace {
+
+constexpr int rounds_before_queueing = 20;
+
+template <class Letter>
+struct Buffer : std::basic_streambuf<Letter> {
+  static bool has_output(std::basic_streambuf<Letter>& buffer) {
+    return (buffer.*&Buffer::pptr)() != (buffer.*&Buffer::pbase)();
+  }
+};
+
+/// One that is in step with stdio buffers nothing itself. Its own flush() could throw.
+template <class Letter>
+Result<> flush_stream(const char* name, std::basic_ostream<Letter>* stream) {
+  if (stream == nullptr || *at<std::uintptr_t>(word(stream)) == 0) return {};  // It was never constructed.
+  auto* const buffer = stream->rdbuf();
+  if (buffer == nullptr || !Buffer<Letter>::has_output(*buffer)) return {};
+  if (other_threads_may_run(0)) {
+    const Result<bool> may = may_flush_unguarded(std::string{"the buffer of "} + name);
+    if (!may || !*may) return may.map([](bool) {});
+  }
+  errno = 0;
+  if (buffer->pubsync() == 0) return {};
+  return outcome_for(name, errno);
+}
+
+}  // namespace
+
+Flush cxx_streams(Runtime runtime) {
+  std::vector<Flush> streams;
+  // A program that names a stream has it in its own data, and the runtime's is then never constructed.
+  for (const Runtime home : {Runtime{RTLD_DEFAULT}, runtime}) {
+    const auto add = [&]<class Stream>(const char* name, Stream* stream) {
+      streams.emplace_back([=](std::size_t) { return flush_stream(name, stream); });
+    };
+    add("std::cout", home.find<std::ostream>("_ZSt4cout"));
+    add("std::cerr", home.find<std::ostream>("_ZSt4cerr"));
+    add("std::clog", home.find<std::ostream>("_ZSt4clog"));
+    add("std::wcout", home.find<std::wostream>("_ZSt5wcout"));
+    add("std::wcerr", home.find<std::wostream>("_ZSt5wcerr"));
+    add("std::wclog", home.find<std::wostream>("_ZSt5wclog"));
+  }
+  return [streams](std::size_t processes) { return flush_each(streams, processes); };
+}
+
+// fflush(NULL) locks every FILE, and so would wait for a thread that reads standard input.
+Result<> flush_c_files() {
+  // A write that is interrupted, or finds no room, makes libc drop the buffer.
+  const thread_timers::HeldSignals uninterrupted;
+  Result<> result;
+  std::set<FILE*> flushed;
+  for (int round = 0;; ++round) {
+    bool busy = false;
+    _IO_list_lock();
+    for (FILE* file = _IO_iter_begin(); file != nullptr; file = _IO_iter_next(file)) {
+      if (::__fpending(file) == 0 || flushed.contains(file)) continue;
+      // Its holder may be waiting for the list. But one that floods a slow pipe is hardly ever without it.
+      if (round >= rounds_before_queueing) {
+        ::flockfile(file);
+      } else if (::ftrylockfile(file) != 0) {
+        busy = true;
+        continue;
+      }
+      pollfd room{.fd = ::fileno(file), .events = POLLOUT};
+      if (room.fd >= 0) ::poll(&room, 1, -1);
+      errno = 0;
+      if (const int error = std::fflush(file) == 0 ? 0 : errno; is_loss(error))
+        result = outcome_for("the FILE of descriptor " + std::to_string(room.fd), error);
+      ::funlockfile(file);
+      flushed.insert(file);
+    }
+    _IO_list_unlock();
+    if (!busy) return result;
+    std::this_thread::sleep_for(busy_stream_nap);
+  }
+}
+
+}  // namespace fdsm::flushing

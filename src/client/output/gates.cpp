@@ -1,0 +1,257 @@
+#include "client/output/gates.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <bit>
+#include <climits>
+#include <string>
+
+#include "client/connection/process.h"
+#include "client/guard/thread_list.h"
+#include "client/interpose/interposed.h"
+#include "client/interpose/loaded_object.h"
+
+namespace fdsm::gates {
+
+enum class Role : std::uint8_t {
+  other,
+  defines,
+  writes_attribute,
+  writes_data,
+  ends_definitions,
+  resumes_definitions,
+  writes_hdf5,
+  unsynchronises_streams,
+};
+
+struct Gate {
+  std::uintptr_t function = 0;
+  std::uintptr_t helper = 0;  ///< The same library's nc_sync, or its call for a file's name.
+  Role role = Role::other;
+};
+
+namespace {
+
+constexpr std::size_t most_gates = 2048;
+constexpr std::size_t gate_bytes = 32;
+
+constexpr pthread_rwlock_t all_open = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
+constinit pthread_rwlock_t passage = all_open;
+constinit thread_local unsigned depth = 0;
+
+Role role_of(std::string_view name) {
+  constexpr auto roles =
+      std::to_array<std::pair<std::string_view, Role>>({{"nc_def_", Role::defines},
+                                                        {"nc_put_att", Role::writes_attribute},
+                                                        {"nc_rename_", Role::writes_attribute},
+                                                        {"nc_del_att", Role::writes_attribute},
+                                                        {"nc_put_", Role::writes_data},
+                                                        {"nc_enddef", Role::ends_definitions},
+                                                        {"nc__enddef", Role::ends_definitions},
+                                                        {"nc_close", Role::ends_definitions},
+                                                        {"nc_abort", Role::ends_definitions},
+                                                        {"nc_redef", Role::resumes_definitions},
+                                                        {"H5Dwrite_multi", Role::other},
+                                                        {"_Z", Role::unsynchronises_streams}});
+  for (const auto& [prefix, role] : roles) {
+    if (name.starts_with(prefix)) return role;
+  }
+  // Those for attributes, datasets, groups and links take a place in the file first.
+  if (!name.starts_with("H5") || name.find_first_of("ADGL", 2) != 2 || name.ends_with("_async"))
+    return Role::other;
+  constexpr std::array verbs{"write", "create", "set_extent", "delete", "move", "rename"};
+  const auto is_verb = [&](const char* verb) { return name.substr(3).starts_with(verb); };
+  return std::ranges::any_of(verbs, is_verb) ? Role::writes_hdf5 : Role::other;
+}
+
+struct Written {
+  std::string name;
+  Written* next;
+};
+constinit std::atomic<Written*> written{nullptr};
+constinit bool is_forked = false;
+
+/// By a file's slot, which is the upper half of its id.
+constinit std::array<std::atomic<pthread_t>, 1024> definers{};
+std::atomic<pthread_t>& definer_of(int file) {
+  return definers[(static_cast<unsigned>(file) >> 16) % definers.size()];
+}
+
+[[gnu::noinline]] void note_write(const Gate& gate, long id) {
+  std::array<char, PATH_MAX> name{};
+  if (gate.role == Role::writes_hdf5) {
+    at<long(long, char*, std::size_t)>(gate.helper)(id, name.data(), name.size());
+  } else {
+    auto* const path_of = at<int(long, std::size_t*, char*)>(gate.helper);
+    if (std::size_t length = 0; path_of(id, &length, nullptr) == 0 && length < name.size())
+      path_of(id, nullptr, name.data());
+  }
+  if (has_written_since_fork(name.data())) return;
+  auto* const file = new Written{name.data(), written};
+  while (!written.compare_exchange_weak(file->next, file)) {
+  }
+}
+
+/// Returns the first argument to go on with.
+long note_call(const Gate& gate, long first) {
+  const auto file = static_cast<int>(first);
+  switch (gate.role) {
+    case Role::other:
+      return first;
+    // A stream's own buffer has no lock, so no thread could flush it beside another that prints.
+    case Role::unsynchronises_streams:
+      return 1;
+    // Earlier records cannot be flushed in the middle of a definition.
+    case Role::resumes_definitions:
+      return at<int(int)>(gate.helper)(file), first;
+    case Role::ends_definitions:
+      return definer_of(file) = 0, first;
+    case Role::defines:
+      definer_of(file) = ::pthread_self();
+      break;
+    case Role::writes_data:
+      definer_of(file) = 0;
+      break;
+    case Role::writes_attribute:
+    case Role::writes_hdf5:
+      break;
+  }
+  if (is_forked && gate.helper != 0) note_write(gate, first);
+  return first;
+}
+
+void enter(int (*lock)(pthread_rwlock_t*)) {
+  if (depth++ == 0) lock(&passage);
+}
+
+void leave() {
+  if (--depth == 0) ::pthread_rwlock_unlock(&passage);
+}
+
+/// The arguments beyond six. None of the functions has more.
+struct Stacked {
+  std::array<long, 10> words;
+};
+
+}  // namespace
+
+extern "C" {
+[[gnu::visibility("hidden")]] extern const char fdsm_gates[];
+[[gnu::visibility("hidden"), gnu::used]] constinit std::array<Gate, most_gates> fdsm_gated{};
+
+/// It hands on whatever arguments there could be. The gate has put its address in a register that none uses.
+[[gnu::visibility("hidden"), gnu::used, gnu::no_sanitize_address]] long fdsm_pass_gate(
+    long a, long b, long c, long d, long e, long f, const Stacked rest, double x, double y, double z,
+    double address) {
+  const Gate& gate = *at<Gate>(std::bit_cast<std::uintptr_t>(address));
+  enter(::pthread_rwlock_rdlock);
+  const AtExit passed{[] { leave(); }};
+  return at<long(long, ...)>(gate.function)(note_call(gate, a), b, c, d, e, f, rest, x, y, z);
+}
+}
+
+static_assert(most_gates == 2048 && gate_bytes == 32 && sizeof(Gate) == 24);
+asm(R"(.pushsection .text
+       .balign 32
+       .hidden fdsm_gates
+     fdsm_gates:
+       .set .Lgate, 0
+       .rept 2048
+         endbr64
+         leaq fdsm_gated + 24 * .Lgate(%rip), %r11
+         movq %r11, %xmm3
+         jmp fdsm_pass_gate
+         .balign 32
+         .set .Lgate, .Lgate + 1
+       .endr
+       .popsection)");
+
+namespace {
+
+/// Null if all are taken.
+void* gate_to(const LoadedObject& library, std::string_view name, std::uintptr_t function) {
+  auto* const place = std::ranges::find_if(
+      fdsm_gated, [&](const Gate& gate) { return gate.function == 0 || gate.function == function; });
+  if (place == fdsm_gated.end()) return nullptr;
+  if (place->function == 0) {
+    const Role role = role_of(name);
+    const char* const helper = role == Role::writes_hdf5           ? "H5Fget_name"
+                               : role == Role::resumes_definitions ? "nc_sync"
+                                                                   : "nc_inq_path";
+    *place = {function, word(library.function(helper)), role};
+  }
+  return at<void>(word(fdsm_gates) + gate_bytes * static_cast<std::size_t>(place - fdsm_gated.begin()));
+}
+
+void set_up_for(const LoadedObject& caller, const LoadedObject& library, std::string_view prefix) {
+  for (const auto rows : caller.relocations()) {
+    for (const auto& row : rows) {
+      const auto kind = ELF64_R_TYPE(row.r_info);
+      if (kind != R_X86_64_JUMP_SLOT && kind != R_X86_64_GLOB_DAT) continue;
+      const std::string_view name =
+          caller.table<char>(DT_STRTAB) + caller.table<ElfW(Sym)>(DT_SYMTAB)[ELF64_R_SYM(row.r_info)].st_name;
+      const std::uintptr_t function = name.starts_with(prefix) ? word(library.function(name)) : 0;
+      if (function == 0) continue;
+      const auto* const slot = at<const std::uintptr_t>(caller.base() + row.r_offset);
+      // Until its first call, it leads to the loader. That might find another definition, such as a tracer's.
+      const auto rival = [&](const LoadedObject& other) {
+        return !other.contains(function) && other.function(name) != nullptr;
+      };
+      const bool will_lead_there = caller.contains(*slot) && !any_loaded_object(rival);
+      void* const gate = *slot == function || will_lead_there ? gate_to(library, name, function) : nullptr;
+      if (gate != nullptr) std::ignore = bind_slot(slot, gate);
+    }
+  }
+}
+
+[[maybe_unused]] const bool stand_from_the_start = [] {
+  is_forked = has_forked_without_exec();
+  set_up();
+  return run_in_children([] {
+    passage = all_open;
+    is_forked = true;
+    for (Written* file = written; file != nullptr; file = file->next) file->name.clear();
+  });
+}();
+
+}  // namespace
+
+void set_up() {
+  static constinit std::atomic<int> loads_seen{0};
+  const int loads = objects_ever_loaded();
+  if (loads_seen == loads) return;
+  any_loaded_object([](const LoadedObject& library) {
+    constexpr const char* sync_with_stdio = "_ZNSt8ios_base15sync_with_stdioEb";
+    for (const auto& [function, prefix] :
+         {std::pair{"nc_sync", "nc_"}, {"H5Fflush", "H5"}, {sync_with_stdio, sync_with_stdio}}) {
+      if (library.function(function) == nullptr) continue;
+      any_loaded_object([&](const LoadedObject& caller) {
+        const bool may_call = function != sync_with_stdio || caller.needs(library);
+        if (may_call && caller.base() != library.base() && !caller.contains(word(&passage)))
+          set_up_for(caller, library, prefix);
+        return false;
+      });
+    }
+    return false;
+  });
+  loads_seen = loads;
+}
+
+bool has_written_since_fork(std::string_view name) {
+  const Written* file = written;
+  while (file != nullptr && file->name != name) file = file->next;
+  return file != nullptr;
+}
+
+bool another_thread_defines(int file) {
+  const pthread_t definer = definer_of(file);
+  return definer != 0 && definer != ::pthread_self();
+}
+
+Closed::Closed() { enter(::pthread_rwlock_wrlock); }
+Closed::~Closed() { leave(); }
+
+}  // namespace fdsm::gates

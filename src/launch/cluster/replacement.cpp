@@ -1,0 +1,159 @@
+#include "launch/cluster/replacement.h"
+
+#include <set>
+#include <sstream>
+
+#include "config/disks.h"
+#include "launch/cluster/allocation.h"
+#include "launch/cluster/moving.h"
+#include "launch/slurm/slurm.h"
+#include "launch/story.h"
+#include "system/files.h"
+
+namespace fdsm::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Every shard has three keepers on the listed hosts.
+bool keeps_quorum(const ClusterConfig& config, const std::vector<HostConfig>& listed) {
+  std::set<std::string> hosts;
+  std::size_t nodes = 0;
+  for (const HostConfig& node : config.hosts) {
+    if (!takes_ranks(node) || first_missing({node}, listed) == nullptr) continue;
+    hosts.insert(node.address);
+    ++nodes;
+  }
+  return (working_hosts(config).size() >= keeper_count ? hosts.size() : nodes) <= keeper_count - quorum;
+}
+
+std::string mark_of_step() { return std::to_string(digest_of({slurm::step()})); }
+
+}  // namespace
+
+Replacement::Replacement(const ClusterFolder& folder, const SiteOptions& options)
+    : folder_(folder), options_(options), notes_(options.slurm ? notes_folder(options) : fs::path{}) {}
+
+Replacement::Need Replacement::need(const ClusterConfig& config,
+                                    const std::vector<HostConfig>& listed) const {
+  if (!options_.slurm && options_.may_start_over && is_on_own_disks(config)) {
+    // A host file need not have the hosts that were added later.
+    ClusterConfig expected = config;
+    expected.hosts.resize(nodes_from_lists(folder_, config));
+    return keeps_quorum(expected, listed) ? Need::none : Need::new_cluster;
+  }
+  if (!applies_to(config)) return Need::none;
+  const std::optional<Latest> last = options_.may_start_over ? latest() : std::nullopt;
+  if (last && last->path == digest_of({folder_.root}) && last->config.id != config.id)
+    return Need::new_cluster;
+  if (read_file(next_note(config))) return Need::next_hosts;
+  if (!keeps_quorum(config, listed)) return options_.may_start_over ? Need::new_cluster : Need::none;
+  return first_missing(listed, config.hosts) != nullptr ? Need::next_hosts : Need::none;
+}
+
+Result<ClusterConfig> Replacement::next(const ClusterConfig& config,
+                                        const std::vector<HostConfig>& listed) const {
+  const fs::path note = next_note(config);
+  ClusterConfig own = moved_to(config, listed);
+  // It is not drawn, so that hosts which turn out to share no notes agree too.
+  std::vector<std::string> move{note.filename()};
+  for (const HostConfig& node : own.hosts) move.push_back(node.address);
+  own.move = static_cast<std::uint32_t>(digest_of(move)) | 1;
+  if (!read_file(note)) FDSM_TRY(write_private_file(note, to_toml(own), IfExists::keep));
+  const auto first =
+      read_file(note).and_then([&](const std::string& text) { return parse_cluster(text, note); });
+  FDSM_TRY(first);
+  if (first->id != config.id || first->move == config.move || first->hosts.size() < config.hosts.size())
+    return fail(note.string() + " does not follow this cluster's description; remove it");
+  own.hosts = first->hosts;
+  own.move = first->move;
+  return own;
+}
+
+Result<> Replacement::set_moved_nodes_aside(const ClusterConfig& config, const ClusterConfig& next) const {
+  std::vector<fs::path> moved;
+  for (std::size_t node = 0; node < next.hosts.size(); ++node) {
+    if (node >= config.hosts.size() || config.hosts[node].address != next.hosts[node].address)
+      moved.push_back(folder_.node(static_cast<NodeId>(node)));
+  }
+  return set_aside(moved);
+}
+
+Result<> Replacement::set_cluster_aside(const ClusterConfig& config) const {
+  std::vector<fs::path> all;
+  for (std::size_t node = 0; node < config.hosts.size(); ++node)
+    all.push_back(folder_.node(static_cast<NodeId>(node)));
+  all.push_back(folder_.description());
+  return set_aside(all);
+}
+
+Result<> Replacement::set_aside(const std::vector<fs::path>& paths) const {
+  const fs::path aside = folder_.root / "left-behind";
+  bool first = true;
+  for (std::error_code ignored; const fs::path& path : paths) {
+    if (!fs::exists(fs::symlink_status(path, ignored))) continue;
+    if (std::exchange(first, false) && path != folder_.description() && fs::exists(aside, ignored)) {
+      std::string earlier = aside.string() + "-XXXXXX";
+      if (::mkdtemp(earlier.data()) == nullptr || ::rename(aside.c_str(), earlier.c_str()) != 0)
+        return fail_errno("cannot move " + aside.string() + " aside");
+    }
+    FDSM_TRY(make_private_folder(aside));
+    if (::rename(path.c_str(), (aside / path.filename()).c_str()) != 0 || !sync_name(path))
+      return fail_errno("cannot move " + path.string() + " aside");
+  }
+  if (!first) say("the job goes on without what this host had kept; that is now in {}", aside.string());
+  return {};
+}
+
+void Replacement::invite(const ClusterConfig& config) const {
+  if (!applies_to(config)) return;
+  const std::string text =
+      fmt::format("# {} {}\n{}", mark_of_step(), digest_of({folder_.root}), to_toml(config));
+  // An older note would have this cluster taken for one that is left over.
+  if (read_file(latest_note()) != text && !write_private_file(latest_note(), text))
+    ::unlink(latest_note().c_str());
+}
+
+bool Replacement::expects_invitation(const std::vector<HostConfig>& listed) const {
+  const std::optional<Latest> last = latest();
+  return last && keeps_quorum(last->config, listed);
+}
+
+std::optional<ClusterConfig> Replacement::invitation() const {
+  const std::optional<Latest> last = latest();
+  return last && last->step == mark_of_step() ? std::optional{last->config} : std::nullopt;
+}
+
+std::optional<Replacement::Latest> Replacement::latest() const {
+  const std::string text = notes_.empty() ? "" : read_file(latest_note()).value_or("");
+  Latest last;
+  if (char comment = 0; !(std::istringstream{text} >> comment >> last.step >> last.path)) return std::nullopt;
+  const auto config = parse_cluster(text, latest_note());
+  if (!config) return std::nullopt;
+  last.config = *config;
+  return last;
+}
+
+bool Replacement::applies_to(const ClusterConfig& config) const {
+  return !notes_.empty() && is_on_own_disks(config);
+}
+
+bool Replacement::is_on_own_disks(const ClusterConfig& config) const {
+  if (config.durability != Durability::disk || backing_of(folder_.root).kind == Backing::Kind::network)
+    return false;
+  // The folder of a cluster on one host has all its data, which can follow it.
+  const std::vector<NodeId> hosts = working_hosts(config);
+  return hosts.size() > 1 && std::ranges::count_if(hosts, [this](NodeId host) {
+                               return ::access(folder_.node(host).c_str(), F_OK) == 0;
+                             }) <= 1;
+}
+
+fs::path Replacement::latest_note() const {
+  return notes_ / fmt::format(".fdsm-cluster-{:016x}", digest_of({folder_.root.filename()}) ^ options_.job);
+}
+
+fs::path Replacement::next_note(const ClusterConfig& config) const {
+  return notes_ / fmt::format(".fdsm-next-{:016x}-{}-{}", config.id, config.move, config.edition());
+}
+
+}  // namespace fdsm::launch

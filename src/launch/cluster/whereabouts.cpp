@@ -1,0 +1,204 @@
+#include "launch/cluster/whereabouts.h"
+
+#include <random>
+#include <set>
+#include <sstream>
+
+#include "config/disks.h"
+#include "launch/program_digest.h"
+#include "launch/story.h"
+#include "system/files.h"
+
+namespace fdsm::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A note with an empty path is never there. One that cannot be written is as if nobody had shared it.
+void write_note(const fs::path& note, std::string_view text) {
+  if (!note.empty()) (void)write_private_file(note, text);
+}
+void remove_note(const fs::path& note) { ::unlink(note.c_str()); }
+bool has_note(const fs::path& note) { return ::access(note.c_str(), F_OK) == 0; }
+std::string read_note(const fs::path& note) { return read_file(note).value_or(""); }
+
+std::string founders_of(const ClusterConfig& config) {
+  std::set<std::string> names;
+  for (const HostConfig& host : std::span{config.hosts}.first(config.founders)) names.insert(host.address);
+  return fmt::to_string(fmt::join(names, ","));
+}
+
+bool is_shared(const Site& site) {
+  std::error_code ignored;
+  return backing_of(site.folder.root).kind == Backing::Kind::network ||
+         std::ranges::any_of(working_hosts(site.config), [&](NodeId host) {
+           return host != site.host() && fs::exists(site.folder.node(host), ignored);
+         });
+}
+
+/// Who has written beside the key file: a line with a batch job and how many of its tries, from the first on,
+/// have all been there, and then up to two hosts.
+struct Visitors {
+  std::uint64_t batch_job = 0;
+  std::uint32_t tries = 0;
+  std::set<std::string> hosts;
+  bool operator==(const Visitors&) const = default;
+
+  static Visitors from(const fs::path& file) {
+    Visitors found;
+    std::istringstream note{read_note(file)};
+    note >> found.batch_job >> found.tries;
+    for (std::string host; note >> host;) found.hosts.insert(host);
+    return found;
+  }
+  [[nodiscard]] std::uint32_t tries_of(const BatchJob& job) const { return batch_job == job.id ? tries : 0; }
+};
+
+fs::path part_note(const Site& site) {
+  return site.folder.root / fmt::format("launcher-{}.job", raw(site.host()));
+}
+
+}  // namespace
+
+void note_taking_part(const Site& site, bool so) {
+  so ? write_note(part_note(site), "") : remove_note(part_note(site));
+}
+
+bool has_taken_part(const Site& site) { return has_note(part_note(site)); }
+
+Whereabouts::Whereabouts(const SiteOptions& options, const Order& order)
+    : order_(order), listed_(options.many_hosts()), slurm_(options.slurm) {
+  if (options.dir.empty() || (!listed_ && order.batch_job.id == 0)) return;
+  place_ = notes_folder(options);
+  job_ = fmt::format("{:016x}", digest_of({std::to_string(digest_of(order.command)),
+                                           working_folder() + order.batch_job.array_index}));
+  name_ = plain_path(options.dir).filename();
+}
+
+std::array<fs::path, 2> Whereabouts::hosts_notes(const Site& site) const {
+  return {path_of("unfinished", digest_of({job_, site.path_on_any_host()})),
+          path_of("unfinished", digest_of({job_, name_}))};
+}
+
+void Whereabouts::note_hosts(const Site& site) const {
+  if (place_.empty()) return;
+  const bool on_own_disks = site.config.durability == Durability::disk && !is_shared(site);
+  const std::string text =
+      fmt::format("{} {}\n{}", order_.batch_job.id, founders_of(site.config), site.folder.root.string());
+  for (const Path& note : hosts_notes(site)) {
+    if (!on_own_disks) remove_note(note);
+    if (on_own_disks && read_note(note) != text) write_note(note, text);
+  }
+}
+
+void Whereabouts::forget_hosts_if_done(const Site& site, const job::JobRecord& record, bool saw_end) const {
+  if (record.last_job.finished || (saw_end && record.begun && !record.has_checkpoint))
+    std::ranges::for_each(hosts_notes(site), remove_note);
+}
+
+std::optional<Whereabouts::Unfinished> Whereabouts::unfinished(const Site& site) const {
+  if (order_.fresh) return std::nullopt;
+  Unfinished job;
+  const auto notes = hosts_notes(site);
+  for (const Path& path : notes) {
+    std::istringstream note{read_note(path)};
+    std::uint64_t batch_job = 0;
+    std::string hosts, folder;
+    if (!std::getline(note >> batch_job >> hosts >> std::ws, folder, '\0')) continue;
+    const bool requeued = order_.batch_job.requeues != 0 && batch_job == order_.batch_job.id;
+    if (path != notes.front() && !requeued && folder != site.folder.root) continue;
+    if (job.notes.empty()) job = {hosts, folder};
+    job.notes.push_back(path);
+  }
+  return job.notes.empty() ? std::nullopt : std::optional{job};
+}
+
+Result<> Whereabouts::check_may_begin(const Site& site) const {
+  const std::optional<Unfinished> job = unfinished(site);
+  if (!job || job->hosts == founders_of(site.config)) return {};
+  return fail(
+      fmt::format("this job was left unfinished in {} on other hosts, and would start over here. To continue "
+                  "it, ask for {}, or carry its checkpoint over. To start over, add --fresh, or remove {}",
+                  job->folder, job->hosts, fmt::join(job->notes, " and ")));
+}
+
+bool Whereabouts::may_be_unread(const Site& site) const {
+  if (place_.empty() || !listed_ || order_.fresh || order_.resume ||
+      site.config.durability == Durability::memory || is_shared(site))
+    return false;
+  const std::set<std::string> visitors = Visitors::from(visitors_note()).hosts;
+  return backing_of(place_).kind != Backing::Kind::network &&
+         visitors.size() == visitors.count(site.address());
+}
+
+std::string Whereabouts::missing_work(const Site& site) const {
+  const BatchJob& job = order_.batch_job;
+  // Elsewhere, a user who has removed the folders gives the plain command to start over.
+  if ((order_.continues || order_.resume || slurm_ || job.requeues != 0) && unfinished(site))
+    return work_is_elsewhere;
+  if (may_be_unread(site) && Visitors::from(visitors_note()).tries_of(job) < job.requeues) {
+    return "this batch job was requeued, and these hosts have none of its work, nor a folder in common with "
+           "its earlier hosts to ask. To continue it, ask for those hosts, or carry its checkpoint over. To "
+           "begin here, give --resume or --fresh";
+  }
+  return "";
+}
+
+bool Whereabouts::may_have_moved(const Site& site) const {
+  return slurm_ && order_.continues && order_.batch_job.requeues == 0 && !place_.empty() &&
+         working_hosts(site.config).size() > 1;
+}
+
+std::shared_ptr<void> Whereabouts::announce(const Site& site) const {
+  if (!may_have_moved(site) || site.host() != working_hosts(site.config).back()) return nullptr;
+  write_note(announcement(site), "");
+  return {nullptr, [note = announcement(site)](void*) { remove_note(note); }};
+}
+
+std::string Whereabouts::doubt_when_gathered(const Site& site) const {
+  if (!may_have_moved(site) || !may_be_unread(site) || has_note(announcement(site))) return "";
+  return "these hosts have no job to continue, and share no folder that would tell of one on others. To "
+         "continue one, ask for those hosts, or carry its checkpoint over. To begin here, leave out "
+         "--continue";
+}
+
+void Whereabouts::note_visit(const Site& site) const {
+  const BatchJob& job = order_.batch_job;
+  if (place_.empty() || !listed_ || job.id == 0 || backing_of(place_).kind == Backing::Kind::network) return;
+  const Visitors before = Visitors::from(visitors_note());
+  if (before.hosts.size() >= 2) return;
+  Visitors now = before;
+  now.hosts.insert(site.address());
+  if (before.tries_of(job) == job.requeues) now = {job.id, job.requeues + 1, now.hosts};
+  if (now != before)
+    write_note(visitors_note(),
+               fmt::format("{} {}\n{}\n", now.batch_job, now.tries, fmt::join(now.hosts, "\n")));
+}
+
+void Whereabouts::note_end(const Site& site, RunEnd end) const {
+  write_note(end_note(site), fmt::format("{} {} {}\n", job_, end.run, end.status));
+}
+
+void Whereabouts::forget_end(const Site& site) const { remove_note(end_note(site)); }
+
+bool Whereabouts::has_noted_end(const Site& site) const { return has_note(end_note(site)); }
+
+std::optional<Whereabouts::RunEnd> Whereabouts::noted_end(const Site& site) const {
+  std::istringstream note{read_note(end_note(site))};
+  std::string job;
+  RunEnd end;
+  return note >> job >> end.run >> end.status && job == job_ ? std::optional{end} : std::nullopt;
+}
+
+void Whereabouts::note_leave(const Site& site) const {
+  if (std::ranges::any_of(site.config.hosts, &HostConfig::retired))
+    write_note(leave_note(site), fmt::format("{:x}\n", std::random_device{}()));
+}
+
+std::string Whereabouts::last_leave(const Site& site) const { return read_note(leave_note(site)); }
+
+fs::path Whereabouts::path_of(std::string_view kind, std::uint64_t id) const {
+  return place_.empty() ? fs::path{} : place_ / fmt::format(".fdsm-{}-{:016x}", kind, id);
+}
+
+}  // namespace fdsm::launch

@@ -1,0 +1,83 @@
+// What hosts with folders of their own cannot learn from the cluster, because it is elsewhere or has stopped.
+// Launchers leave notes of it beside the key file, which hosts usually share, or else in the working folder
+// if that is on a network file system. Where hosts share neither, the notes go unread.
+#pragma once
+
+#include "launch/cluster/site.h"
+#include "launch/order.h"
+
+namespace fdsm::launch {
+
+class Whereabouts {
+ public:
+  Whereabouts(const SiteOptions& options, const Order& order);
+
+  /// The job's work is on these hosts from now on. Each says so, since any may be the only one to come back.
+  void note_hosts(const Site& site) const;
+  /// If there is nothing to continue. `saw_end` says that the record is of our run, which is over.
+  void forget_hosts_if_done(const Site& site, const job::JobRecord& record, bool saw_end) const;
+  /// For a blank folder: refuses to begin anew a job that was left unfinished on other hosts.
+  [[nodiscard]] Result<> check_may_begin(const Site& site) const;
+  /// Why a job must not start from the beginning here, if the cluster turns out to have had none: its work
+  /// was on these hosts' disks, or may be on others whose notes this host cannot see. Empty if it may.
+  [[nodiscard]] std::string missing_work(const Site& site) const;
+  /// Before this host joins a run. The note lasts as long as the result does.
+  [[nodiscard]] std::shared_ptr<void> announce(const Site& site) const;
+  /// As missing_work(), for what shows only once all hosts have been announced.
+  [[nodiscard]] std::string doubt_when_gathered(const Site& site) const;
+  /// The job runs. Such notes show later whether hosts share their folder, and which tries have been here.
+  void note_visit(const Site& site) const;
+
+  struct RunEnd {
+    std::uint32_t run = 0;
+    int status = 0;
+  };
+  /// Some host has not seen that run end.
+  void note_end(const Site& site, RunEnd end) const;
+  void forget_end(const Site& site) const;
+  /// Of whichever job.
+  [[nodiscard]] bool has_noted_end(const Site& site) const;
+  /// If it was of this job.
+  [[nodiscard]] std::optional<RunEnd> noted_end(const Site& site) const;
+
+  /// For retired hosts, if there are any: a launcher that the cluster has served is leaving.
+  void note_leave(const Site& site) const;
+  /// It changes with each such leave.
+  [[nodiscard]] std::string last_leave(const Site& site) const;
+
+ private:
+  struct Unfinished {
+    std::string hosts;
+    std::string folder;
+    std::vector<std::string> notes;
+  };
+  /// What the notes say of this job.
+  [[nodiscard]] std::optional<Unfinished> unfinished(const Site& site) const;
+  /// The cluster is on the hosts' own disks, and nothing shows that other hosts have written where we read.
+  [[nodiscard]] bool may_be_unread(const Site& site) const;
+  /// Slurm has chosen the hosts for a job that is to go on.
+  [[nodiscard]] bool may_have_moved(const Site& site) const;
+
+  using Path = std::filesystem::path;
+  /// Empty if no notes are kept.
+  [[nodiscard]] Path path_of(std::string_view kind, std::uint64_t id) const;
+  [[nodiscard]] Path announcement(const Site& site) const { return path_of("starting", site.config.id); }
+  /// One is found by the folder's path. The other needs only its name, since a requeue may change the rest.
+  [[nodiscard]] std::array<Path, 2> hosts_notes(const Site& site) const;
+  [[nodiscard]] Path end_note(const Site& site) const { return path_of("finished", site.config.id); }
+  [[nodiscard]] Path leave_note(const Site& site) const { return path_of("left", site.config.id); }
+  [[nodiscard]] Path visitors_note() const { return place_ / ".fdsm-visitors"; }
+
+  const Order& order_;
+  bool listed_;  ///< The command names the hosts. Otherwise only a batch job leaves a note, of its work.
+  bool slurm_;
+  Path place_;  ///< Empty if no notes are kept.
+  std::string job_;
+  std::string name_;  ///< Of the cluster's folder.
+};
+
+/// This host's own folder says whether it has been part of a job that the plain command cannot follow.
+void note_taking_part(const Site& site, bool so);
+[[nodiscard]] bool has_taken_part(const Site& site);
+
+}  // namespace fdsm::launch

@@ -1,0 +1,71 @@
+#include "launch/slurm/batch_host_watch.h"
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <condition_variable>
+#include <random>
+
+#include "launch/slurm/slurm_control.h"
+#include "system/clock.h"
+#include "system/environment.h"
+
+namespace fdsm::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration between_all_hosts_looks = 2s;
+constexpr Duration longest_wait_for_slurm = 30min;
+
+}  // namespace
+
+bool host_answers(const std::string& address, std::uint16_t port) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context context;
+  boost::system::error_code error;
+  const auto places =
+      tcp::resolver{context}.resolve(address, std::to_string(port), tcp::resolver::numeric_service, error);
+  tcp::socket socket{context};
+  error = boost::asio::error::timed_out;
+  boost::asio::async_connect(socket, places, [&](boost::system::error_code how, auto&&) { error = how; });
+  context.run_for(2s);
+  return !error || error == boost::asio::error::connection_refused;
+}
+
+BatchHostWatch::BatchHostWatch(const Site& site)
+    : address_(environment_variable("SLURM_LAUNCH_NODE_IPADDR")),
+      port_(static_cast<std::uint16_t>(site.config.hosts.front().port - 1)),
+      hosts_(working_hosts(site.config).size()) {
+  if (address_.empty() || hosts_ < 2 || !slurm::has_controller()) return;
+  thread_ = std::jthread{[this](const std::stop_token& dismissed) {
+    std::mutex mutex;
+    std::unique_lock lock{mutex};
+    std::condition_variable_any sleep;
+    while (!dismissed.stop_requested()) {
+      look();
+      sleep.wait_for(lock, dismissed, has_answered_ ? pause() : 30 * pause(), [] { return false; });
+    }
+  }};
+}
+
+void BatchHostWatch::see_out() {
+  thread_ = {};
+  for (const Time due = boot_time() + longest_wait_for_slurm; has_answered_ && boot_time() < due && look();)
+    std::this_thread::sleep_for(std::min<Duration>(pause(), 1min));
+}
+
+bool BatchHostWatch::look() {
+  if (host_answers(address_, port_)) {
+    has_answered_ = true;
+    return false;
+  }
+  return !slurm::end_job_if_batch_host_is_lost();
+}
+
+Duration BatchHostWatch::pause() const {
+  std::random_device random;
+  const auto mean = between_all_hosts_looks.count() * static_cast<Duration::rep>(hosts_);
+  return Duration{std::uniform_int_distribution<Duration::rep>{0, 2 * mean}(random)};
+}
+
+}  // namespace fdsm::launch

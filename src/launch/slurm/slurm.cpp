@@ -1,0 +1,125 @@
+#include "launch/slurm/slurm.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <boost/algorithm/string.hpp>
+#include <charconv>
+
+#include "system/environment.h"
+#include "system/files.h"
+
+namespace fdsm::launch::slurm {
+namespace {
+
+std::string_view first_set(std::initializer_list<const char*> names) {
+  for (const char* name : names) {
+    if (const std::string_view value = environment_variable(name); !value.empty()) return value;
+  }
+  return "";
+}
+
+/// The number that the text starts with, or zero.
+std::uint32_t number_at(std::string_view text) {
+  std::uint32_t number = 0;
+  std::from_chars(text.begin(), text.end(), number);
+  return number;
+}
+
+/// Also under the other batch systems whose host files we read.
+std::string_view array_index() {
+  const std::string_view index = first_set({"SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID"});
+  if (!index.empty()) return index;
+  // Grid Engine and LSF count from 1, and set theirs outside arrays too.
+  const std::string_view other = first_set({"SGE_TASK_ID", "LSB_JOBINDEX"});
+  return number_at(other) != 0 ? other : "";
+}
+
+/// "4(x2),3" gives 4, 4 and 3.
+std::vector<unsigned> tasks_by_host() {
+  std::vector<std::string> parts;
+  boost::split(parts, first_set({"SLURM_STEP_TASKS_PER_NODE", "SLURM_TASKS_PER_NODE"}),
+               boost::is_any_of(","));
+  std::vector<unsigned> counts;
+  for (const std::string_view part : parts) {
+    const std::size_t times = part.find('x');
+    const std::size_t repeats = times == std::string::npos ? 1 : number_at(part.substr(times + 1));
+    counts.resize(std::min(counts.size() + repeats, job::most_nodes), number_at(part));
+  }
+  return counts;
+}
+
+/// Ours, and those to which Slurm has bound this host's other tasks.
+cpu_set_t processors_of_tasks() {
+  cpu_set_t all;
+  ::sched_getaffinity(0, sizeof all, &all);
+  const std::string_view type = first_set({"SLURM_CPU_BIND_TYPE"});
+  std::vector<std::string> entries;
+  boost::split(entries, first_set({"SLURM_CPU_BIND_LIST"}), boost::is_any_of(","));
+  for (const std::string& entry : entries) {
+    if (boost::contains(type, "map_cpu") && !entry.empty()) CPU_SET(number_at(entry), &all);
+    if (!boost::contains(type, "mask_cpu")) continue;
+    for (std::size_t cpu = 0; cpu < 4 * entry.size(); ++cpu) {
+      const char* const letter = &entry[entry.size() - 1 - cpu / 4];
+      unsigned digit = 0;
+      std::from_chars(letter, letter + 1, digit, 16);
+      if ((digit >> cpu % 4 & 1) != 0) CPU_SET(cpu, &all);
+    }
+  }
+  return all;
+}
+
+}  // namespace
+
+Result<HostList> hosts(unsigned slots, std::size_t nodes_needed) {
+  const std::string_view names = first_set({"SLURM_STEP_NODELIST", "SLURM_JOB_NODELIST"});
+  if (names.empty()) return fail("--slurm needs $SLURM_JOB_NODELIST; start this command with srun");
+  auto list = parse_host_list(names, "Slurm's list of hosts", slots);
+  const std::vector<unsigned> counts = tasks_by_host();
+  if (!list || slots != 0 || counts.size() != list->size()) return list;
+  const std::size_t most = std::min(job::most_nodes / list->size(), (nodes_needed - 1) / list->size() + 1);
+  for (std::size_t i = 0; i < counts.size(); ++i)
+    (*list)[i].slots = std::clamp(counts[i], 1U, static_cast<unsigned>(most));
+  return list;
+}
+
+std::uint32_t tasks() { return number_at(first_set({"SLURM_STEP_NUM_TASKS", "SLURM_NTASKS"})); }
+
+BatchJob batch_job() {
+  return {number_at(first_set({"SLURM_JOB_ID"})), number_at(first_set({"SLURM_RESTART_COUNT"})),
+          std::string{array_index()}};
+}
+
+std::string step() {
+  return fmt::format("{}.{}", first_set({"SLURM_JOB_ID"}), first_set({"FDSM_LAUNCH", "SLURM_STEP_ID"}));
+}
+
+std::uint16_t base_port() {
+  // Above the ports of clusters on one machine, and below those that the kernel gives to connections. Jobs
+  // that follow each other are five ranges apart, for hosts with more nodes than one has ports.
+  constexpr std::uint64_t first = 13000, ranges = 307, width = 64;
+  const std::uint64_t job = batch_job().id;
+  return job == 0 ? 0 : static_cast<std::uint16_t>(first + 5 * job % ranges * width);
+}
+
+int step_daemon() {
+  for (int pid = batch_job().id != 0 ? ::getppid() : 0; pid > 1;) {
+    const std::string status = read_file(fmt::format("/proc/{}/status", pid)).value_or("");
+    if (status.starts_with("Name:\tslurmstepd\n")) return pid;
+    constexpr std::string_view label = "\nPPid:\t";
+    const std::size_t at = status.find(label);
+    pid = at == std::string::npos ? 0 : static_cast<int>(number_at(status.substr(at + label.size())));
+  }
+  return 0;
+}
+
+bool act_for_host() {
+  if (number_at(first_set({"SLURM_LOCALID"})) != 0) return false;
+  if (std::ranges::any_of(tasks_by_host(), [](unsigned count) { return count > 1; })) {
+    const cpu_set_t all = processors_of_tasks();
+    ::sched_setaffinity(0, sizeof all, &all);
+  }
+  return true;
+}
+
+}  // namespace fdsm::launch::slurm

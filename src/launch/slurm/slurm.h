@@ -1,0 +1,27 @@
+// What Slurm tells a task, in its environment.
+#pragma once
+
+#include "launch/cluster/host_list.h"
+#include "launch/order.h"
+
+namespace fdsm::launch::slurm {
+
+/// The hosts of our step or job. Each has `slots`, or with zero one for each of its tasks, but no more than
+/// its share of `nodes_needed`.
+[[nodiscard]] Result<HostList> hosts(unsigned slots, std::size_t nodes_needed);
+/// Of our step, on all hosts. Zero if unknown.
+[[nodiscard]] std::uint32_t tasks();
+[[nodiscard]] BatchJob batch_job();
+/// Tells one srun from any other, unless they have the same $FDSM_LAUNCH.
+[[nodiscard]] std::string step();
+/// A --port for our job. Jobs get the same only if their numbers differ by a multiple of 307. Zero outside a
+/// job.
+[[nodiscard]] std::uint16_t base_port();
+/// The slurmstepd among this process's ancestors, which ends with the step. Zero if there is none.
+[[nodiscard]] int step_daemon();
+
+/// A host needs one launcher. True in its first task, which takes over the processors of the others, and
+/// outside Slurm. The others have nothing to do.
+[[nodiscard]] bool act_for_host();
+
+}  // namespace fdsm::launch::slurm

@@ -1,0 +1,28 @@
+// What Slurm's controller is asked and told, through its commands. Each call may block for 20 s.
+#pragma once
+
+#include <stop_token>
+
+#include "launch/cluster/host_list.h"
+
+namespace fdsm::launch::slurm {
+
+/// False where Slurm's variables were only set by hand.
+[[nodiscard]] bool has_controller();
+/// When our job's time is up. `never` if it has no limit.
+[[nodiscard]] Result<Time> time_limit(const std::stop_token& dismissed = {});
+/// Those that our job still has. Slurm takes away a host that it has marked down.
+[[nodiscard]] Result<HostList> allocated_hosts();
+/// Slurm then ends all our processes, and later runs the script again.
+[[nodiscard]] Result<> requeue();
+/// Requeues a batch job that runs without its script's host, or cancels one that forbids that. True if it
+/// has.
+[[nodiscard]] bool end_job_if_batch_host_is_lost();
+
+/// Gives each host its leaf switch or block as its domain, if the site has a topology and they are on
+/// several.
+[[nodiscard]] Result<> add_domains(HostList& hosts);
+/// The same, from what `scontrol show topology` has printed.
+void add_domains(HostList& hosts, const std::string& topology);
+
+}  // namespace fdsm::launch::slurm
