@@ -63,6 +63,10 @@ One more request at a process's first attach, one connection as a wrapped progra
 | Watch the shell's children for 127, by ptrace or a preloaded `wait` | Breaks gdb as a wrapper, and scripts that try one command and fall back on another |
 | **The job is finished only if every rank has attached.** The launcher says so, and with `--continue` the run fails | That option is new, so nothing released breaks. It also says that the job's work is in the block |
 
+No better observer can close the rest. Take `./probe 2>&1 | tee log`, where the file is missing. One user's `./probe` is the model. Another's is a tool that only some hosts have, and the log is to say which.
+Both give the same command in the same folder, so every system call and every status is the same. The first wants a failure, and the second has had 0 from each release, as from the shell.
+Only the user can tell them apart, by `--continue` or by `set -o pipefail` in the script.
+
 ## Not covered
 
 Without `--continue`, that run's status is still the wrapper's 0, as it would be without fdsm.

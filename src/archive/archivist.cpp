@@ -70,6 +70,11 @@ void Archivist::copy_now_and_then() {
     if (phase == Phase::running) return patience_in_background;
     return phase == Phase::ended && checkpoint == end_.checkpoint ? terms_.patience : Duration{};
   };
+  const WorthWaiting while_running = [this](Time answered_at) {
+    return phase_ == Phase::running && boot_time() - answered_at < patience_in_background &&
+           boot_time() < stop_overdue_.load();
+  };
+  copier_.remove_old_copies(while_running);  // The last run may have had no time.
   Duration retry = first_retry;
   std::uint32_t seen = 0;
   bool stop_heeded = false;
@@ -90,6 +95,7 @@ void Archivist::copy_now_and_then() {
       seen = record->checkpoint;
       retry = first_retry;
       due = began + terms_.every;
+      copier_.remove_old_copies(while_running);
     } else if (phase_ == Phase::running) {
       retry = std::min(retry, std::max(terms_.every, first_retry));
       post_.say(fmt::format("the archive gets no copy now: {}. The job goes on, and tries again in {}",
@@ -104,7 +110,13 @@ bool Archivist::try_last_copy(Connection& connection, int tries_left) {
   const Result<> made = copier_.copy(connection, end_, Task::Kind::hurry, [this](std::uint32_t checkpoint) {
     return phase_ == Phase::ended && checkpoint == end_.checkpoint ? terms_.patience : Duration{};
   });
-  if (made) return true;
+  if (made) {
+    // Every host waits for this.
+    copier_.remove_old_copies([this, due = boot_time() + terms_.patience](Time) {
+      return phase_ == Phase::ended && boot_time() < due;
+    });
+    return true;
+  }
   const int code = made.error().code;
   if (tries_left > 0 && phase_ == Phase::ended && code != ENOSPC && code != EDQUOT && code != ETIMEDOUT &&
       code != EBUSY)

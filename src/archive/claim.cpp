@@ -177,19 +177,12 @@ Result<> Claim::publish(const Path& draft, std::uint64_t step) const {
   return {};
 }
 
-Result<> Claim::prune(std::size_t keep) const {
-  auto copies = copies_in(archive_);
-  FDSM_TRY(copies);
-  if (copies->size() <= keep) return {};
-  for (Copy& copy : *copies) {
-    if (keep > 0) {
-      keep -= copy.inspect() ? 1 : 0;
-    } else if (const Path gone = writer_folder(archive_, number_) / copy.folder.filename();
-               ::rename(copy.folder.c_str(), gone.c_str()) != 0 || !sync_name(copy.folder)) {
-      return fail_errno("cannot remove " + copy.folder.string());
-    }
-  }
-  sweep();
+Result<> Claim::remove(const Copy& copy) const {
+  const Path gone = writer_folder(archive_, number_) / copy.folder.filename();
+  if (::rename(copy.folder.c_str(), gone.c_str()) != 0 || !sync_name(copy.folder))
+    return fail_errno("cannot remove " + copy.folder.string());
+  std::error_code left_to_sweep;
+  fs::remove_all(gone, left_to_sweep);
   return {};
 }
 

@@ -38,8 +38,7 @@ class Claim {
   void sweep() const;
   /// Makes a sealed draft the newest copy.
   [[nodiscard]] Result<> publish(const Path& draft, std::uint64_t step) const;
-  /// Removes all that are older than the newest `keep` that look whole.
-  [[nodiscard]] Result<> prune(std::size_t keep) const;
+  [[nodiscard]] Result<> remove(const Copy& copy) const;
 
  private:
   Path archive_;

@@ -286,20 +286,18 @@ class Copier::Try {
         .cluster = record_.cluster,
         .checkpoint = record_.checkpoint,
         .steps_before = record_.steps_before};
-    const auto bytes = on_disk([claim = copier_.claim_, draft = draft_, parts = task_.parts(),
-                                catalogue = write_catalogue(arrays_), manifest]() mutable {
-      return seal_draft(draft, parts, catalogue, manifest)
-          .and_then([&] { return claim->publish(draft, manifest.step); })
-          .map([&] { return manifest.stored_bytes(); });
-    });
+    const auto bytes =
+        on_disk([claim = copier_.claim_, archive = post_.archive, draft = draft_, parts = task_.parts(),
+                 catalogue = write_catalogue(arrays_), manifest]() mutable {
+          return seal_draft(draft, parts, catalogue, manifest)
+              .and_then([&] { return claim->publish(draft, manifest.step); })
+              .map([&] { note_pruning_due(archive); })
+              .map([&] { return manifest.stored_bytes(); });
+        });
     FDSM_TRY(bytes);
     copier_.excused_.reset();
-    const std::string outcome = progress_.of(*bytes);
-    const Result<> pruned =
-        on_disk([claim = copier_.claim_, keep = copier_.terms_.keep] { return claim->prune(keep); });
-    if (!copier_.terms_.quiet) post_.say(fmt::format("archived step {}: {}", record_.step, outcome));
-    if (!pruned && pruned.error().code != 0)
-      post_.say("the archive keeps its older copies: " + pruned.error().message);
+    if (!copier_.terms_.quiet)
+      post_.say(fmt::format("archived step {}: {}", record_.step, progress_.of(*bytes)));
     return {};
   }
 

@@ -5,6 +5,7 @@
 #include "archive/board.h"
 #include "archive/claim.h"
 #include "archive/progress.h"
+#include "archive/pruning.h"
 
 namespace fdsm::archive {
 
@@ -29,6 +30,7 @@ class Copier {
   /// the archive's lock, and must detach afterwards. The error's code is ETIMEDOUT if the archive hangs.
   [[nodiscard]] Result<> copy(Connection& connection, const job::JobRecord& record, Task::Kind kind,
                               const Patience& patience);
+  void remove_old_copies(const WorthWaiting& waits) const { prune(post_, claim_, terms_.keep, waits); }
 
  private:
   class Try;

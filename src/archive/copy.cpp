@@ -81,7 +81,7 @@ Result<> Copy::inspect() {
   });
 }
 
-Result<> Copy::verify(const std::function<void(std::uint64_t)>& progress) {
+Result<> Copy::verify(const std::function<void(std::uint64_t)>& progress, const std::stop_token& called_off) {
   FDSM_TRY(inspect());
   FDSM_TRY(catalogue());
   std::mutex mutex;
@@ -90,6 +90,7 @@ Result<> Copy::verify(const std::function<void(std::uint64_t)>& progress) {
     const auto reader = part(index);
     FDSM_TRY(reader);
     for (std::vector<std::byte> pages; const Piece& piece : reader->pieces()) {
+      if (called_off.stop_requested()) return fail("the check was called off");
       FDSM_TRY(reader->read(piece, pages));
       const std::lock_guard lock{mutex};
       progress(done += pages.size());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <stop_token>
 
 #include "archive/part.h"
 
@@ -48,7 +49,8 @@ struct Copy {
   /// Opens it, and compares its files' sizes with the manifest.
   [[nodiscard]] Result<> inspect();
   /// Inspects it, and reads all of it. `progress` is told the bytes so far, by one thread at a time.
-  [[nodiscard]] Result<> verify(const std::function<void(std::uint64_t)>& progress);
+  [[nodiscard]] Result<> verify(const std::function<void(std::uint64_t)>& progress,
+                                const std::stop_token& called_off = {});
   [[nodiscard]] Result<PartReader> part(std::size_t index) const;
   [[nodiscard]] Result<std::string> catalogue() const;
   /// For any of those failures.

@@ -3,6 +3,7 @@
 //   .full  writes fail with ENOSPC
 //   .hung  no call returns
 //   .slow  writes take a while
+//   .unread  no read of a part's first pages returns
 //   .deadly  a loader that reads pages is killed
 // The call that $KILL_AT counts kills its process, and a loader's launcher too.
 #include <dlfcn.h>
@@ -62,7 +63,9 @@ ssize_t pwrite(int fd, const void* from, size_t bytes, off_t at) {
 }
 
 ssize_t pread(int fd, void* to, size_t bytes, off_t at) {
-  if (reach(fd) && is(".deadly") && std::getenv("FDSM_RANK") != nullptr && bytes > 4096) std::raise(SIGKILL);
+  const bool ours = reach(fd);
+  while (ours && at == 0 && bytes >= 4096 && is(".unread")) ::usleep(10'000);
+  if (ours && is(".deadly") && std::getenv("FDSM_RANK") != nullptr && bytes > 4096) std::raise(SIGKILL);
   return next(pread, "pread")(fd, to, bytes, at);
 }
 

@@ -49,6 +49,12 @@ def reader():
     return fdsm.archive
 
 
+def flip(path):
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.write_bytes(data)
+
+
 class ArchiveTest(HostsTest):
     def setUp(self):
         super().setUp()
@@ -292,11 +298,6 @@ sys.exit(int(os.environ["STATUS"]))
 
 class Damage(ArchiveTest):
     def test_a_damaged_copy_is_named_and_the_one_before_is_loaded(self):
-        def flip(path):
-            data = bytearray(path.read_bytes())
-            data[len(data) // 2] ^= 1
-            path.write_bytes(data)
-
         for step in range(6):
             self.assert_runs(step, step + 1, "--resume", "--keep", 9)
         flip(self.file_of(6, "manifest"))
@@ -316,6 +317,24 @@ class Damage(ArchiveTest):
         self.wipe()
         flip(self.file_of(1))
         self.assert_refused("no copy that can be loaded", "--continue")
+
+    def test_a_copy_that_has_rotted_does_not_count_among_those_that_are_kept(self):
+        for step in range(2):
+            self.assert_runs(step, step + 1, "--resume", "--keep", 2)
+        flip(self.file_of(2))
+        self.assertIn("step 2 is damaged", self.assert_runs(2, 3, "--resume", "--keep", 2))
+        self.assertEqual(self.listed(), [1, 2, 3])
+        self.assert_runs(3, 4, "--resume", "--keep", 2)
+        self.assertEqual(self.listed(), [3, 4])
+
+    def test_nor_does_one_that_there_was_no_time_to_read_and_the_next_run_catches_up(self):
+        self.assert_runs(0, 1)
+        self.fault("unread").touch()
+        self.assertIn("yet to be checked", self.assert_runs(1, 2, "--resume", "--keep", 1, *Faults.HURRY))
+        self.assertEqual(self.listed(), [1, 2])
+        self.fault("unread").unlink()
+        self.start(FOR_EVER, "--resume", "--keep", 1)
+        eventually(lambda: self.listed() == [2], "the older copy had gone")
 
     def test_a_folder_is_not_erased_for_a_copy_that_is_damaged(self):
         job = self.start(FOR_EVER)
