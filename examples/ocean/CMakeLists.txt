@@ -16,6 +16,7 @@ target_link_libraries(ocean PUBLIC CLI11::CLI11 fmt::fmt OpenMP::OpenMP_CXX
 add_executable(fdsm-ocean main.cpp shared_team.cpp)
 target_link_libraries(fdsm-ocean PRIVATE ocean fdsm)
 install(TARGETS fdsm-ocean)
+install(PROGRAMS demo.sh TYPE BIN RENAME fdsm-demo)
 
 add_library(ocean_twin STATIC twins/copies.cpp twins/message_team.cpp)
 target_link_libraries(ocean_twin PUBLIC ocean fdsm_system)

@@ -1,16 +1,20 @@
 #!/usr/bin/env bash
 # Runs the ocean on a local cluster, kills a host part way, and compares the result with a serial run.
-# Usage: [RANKS=5] [STEPS=30] [MAP=ocean.png] demo.sh BIN_FOLDER
+# Usage: [RANKS=5] [STEPS=30] [MAP=ocean.png] fdsm-demo [BIN_FOLDER]
 set -euo pipefail
 
-bin=${1:?usage: demo.sh BIN_FOLDER}
+bin=${1:-$(dirname "$0")}
+if [[ ! -x $bin/fdsm-ocean ]]; then
+  echo "usage: [RANKS=5] [STEPS=30] [MAP=ocean.png] fdsm-demo [the folder of fdsm and fdsm-ocean]" >&2
+  exit 2
+fi
 ranks=${RANKS:-5} steps=${STEPS:-30} map=${MAP:-ocean.png}
 if ! [[ $ranks =~ ^[1-9][0-9]*$ && $steps =~ ^[1-9][0-9]*$ ]] || ((steps < 10)); then
   echo "demo: RANKS must be a number from 1 up, and STEPS one from 10 up" >&2
   exit 2
 fi
 victim=$((ranks / 2))
-work=$(mktemp -d)
+work=$(mktemp -d -p "${TMPDIR:-/var/tmp}") # /tmp is often memory, where a cluster is refused.
 job=
 clean_up() {
   if [[ -n $job ]] && kill "$job" 2>/dev/null; then wait "$job" || true; fi
