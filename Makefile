@@ -36,7 +36,7 @@ test: ## Build and run the tests
 
 install: all ## Install under PREFIX: /usr/local for root, otherwise ~/.local
 	@cmake --install "$(BUILD)" --prefix "$(prefix)"
-	@if [ -z "$(DESTDIR)" ] && [ "$(prefix)" = /usr/local ]; then ldconfig; fi
+	@if [ -z "$(DESTDIR)" ] && [ "$(prefix)" = /usr/local ]; then PATH="$$PATH:/sbin" ldconfig; fi
 	@echo "fdsm: installed. If they are not there yet, add $(prefix)/bin to PATH and $(prefix)/lib/pkgconfig to PKG_CONFIG_PATH."
 
 deb: ## Make a Debian package in dist/
