@@ -1,6 +1,6 @@
 # A job resumed although its input had changed
 
-- **Found by:** The project's own list of limits; an independent tester of the operator's tools showed the cases of standard input.
+- **Found by:** The project's own list of limits; an independent test of the operator's tools showed the cases of standard input.
 - **How it showed:** Status 0 and bits that no whole run gives, after a change to a file that the program opens, to a standard input
   beyond 64 MB or from a slow pipe, or to any standard input under `fdsm join`.
 - **Cause:** Nothing recorded what the job had read.
@@ -11,11 +11,11 @@
 - **Cost:** A thread and a listing of up to 2,000 names at each start of rank 0. A file that another process reads during that start, and that
   changes before the job resumes, makes `--resume` necessary.
 
-A second tester found that the first version ended the watch at the checkpoint that a first restore takes, kept one name for a folder with two,
+A second test found that the first version ended the watch at the checkpoint that a first restore takes, kept one name for a folder with two,
 let a removed input pass, and took an output that is written through a mapping for an input. Under load, a refused standard input became the one to match.
 Each is mended and has a test. See also [own-output-taken-for-input.md](own-output-taken-for-input.md).
 
-That tester also found that a rank whose input was refused read a NUL, and could checkpoint before it was killed. The pipe now has the kernel kill
+That test also found that a rank whose input was refused read a NUL, and could checkpoint before it was killed. The pipe now has the kernel kill
 the rank's process group from within that read (`F_SETSIG`). Under `join` the watch ended while other ranks still wrote, and now lasts until they have gone.
 A compiled Python module that the job builds by itself counted as a changed program, so such modules are treated as inputs.
 
@@ -23,7 +23,7 @@ A compiled Python module that the job builds by itself counted as a changed prog
 
 The kernel counts the pages that each process makes dirty (`/proc/PID/io`). The launcher followed the sum over its ranks and their descendants, and
 a file that changed while the sum stood still stayed listed, unless it kept growing like a log. A restart compared the list too, and ended the job on a
-difference. An independent tester of the launcher found five cases against this. Four of them are ordinary jobs that 0.2.0 restarts:
+difference. An independent test of the launcher found five cases against this. Four of them are ordinary jobs that 0.2.0 restarts:
 
 | case | what happened |
 | --- | --- |
@@ -33,7 +33,7 @@ difference. An independent tester of the launcher found five cases against this.
 | The job's own `ln -sf`, `mv` or `truncate` | No restart, since these dirty no page |
 | An older, longer input that is moved into place after a kill | Other bits and status 0: see [own-output-taken-for-input.md](own-output-taken-for-input.md) |
 
-The same tester then showed that the writes of a child that nobody waits for are not counted, and that an input which was edited and put back passed for a log.
+The same test then showed that the writes of a child that nobody waits for are not counted, and that an input which was edited and put back passed for a log.
 The count names no file and the list names no reader, so each rule was a guess, and a wrong one ended a job that had only lost a host. All of it was taken
 back. `launch.writers` has tests for all cases in the table but the first.
 

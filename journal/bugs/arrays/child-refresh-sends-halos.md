@@ -1,6 +1,6 @@
 # A child's refused refresh sent halos
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **How it showed.** The neighbours got the cells of that moment in place of the parent's.
 

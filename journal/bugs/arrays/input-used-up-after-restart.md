@@ -1,6 +1,6 @@
 # A restarted rank 0 found its input used up
 
-- **Found by:** An independent tester of the launcher.
+- **Found by:** An independent test of the launcher.
 - **How it showed:** `fdsm run -- ./model < input`, with one rank killed, ended with status 0 and other bits.
 - **Cause:** Each attempt got the launcher's descriptor at the offset that the last had left. On another host it got that
   launcher's input.

@@ -1,6 +1,6 @@
 # A job that started during another process's opening got the plain array
 
-- **Found by:** an independent tester of the library and the bindings.
+- **Found by:** an independent test of the library and the bindings.
 - **How it showed:** A job changed a plain array while a process outside it was tiling that array. Both ended with status 0, and the
   job's stores were gone.
 - **Cause:** The opening looked for a job once, before it gave notice. Ranks that asked for a plain array did not look for a notice.

@@ -1,6 +1,6 @@
 # Labelled output was dropped, with status 0
 
-- **Found by:** An independent tester of the launcher.
+- **Found by:** An independent test of the launcher.
 - **How it showed:** `fdsm run --label > file` on a full disk said finished.
 - **Cause:** The launcher ignored its failed writes, and the rank only saw a pipe.
 - **Fix:** A failed write ends the job with 1 and the cause.

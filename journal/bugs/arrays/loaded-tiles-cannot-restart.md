@@ -1,6 +1,6 @@
 # A job could not restart if its plain array had first been made as tiles
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **How it showed.** After a load the job found the array ahead of its restore, tiled it and lost a rank. The next attempt was told that it is tiled.
 

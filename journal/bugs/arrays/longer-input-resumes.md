@@ -1,6 +1,6 @@
 # A job resumed with more standard input than it had
 
-- **Found by:** An independent tester of the operator's tools.
+- **Found by:** An independent test of the operator's tools.
 - **How it showed:** A job that had read an empty input resumed with a file, and `fdsm join` resumed with lines appended to its
   input, or with any other file if the program opened `/dev/stdin`. Each ended with status 0 and other bits. So did a long pipe
   with more at its end.

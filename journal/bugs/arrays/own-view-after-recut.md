@@ -1,6 +1,6 @@
 # A process's own second opening turned its first tile into other cells (narrowed)
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **How it showed.** A program opened an array again with a wider halo. All cells of its first tile were then wrong.
 

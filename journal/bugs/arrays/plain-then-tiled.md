@@ -1,6 +1,6 @@
 # A job that tiled a plain array could not restart
 
-**Found by** independent testers of the bindings and of the clients.
+**Found by** independent tests of the bindings and of the clients.
 
 **How it showed.** After a restore the array was refused as tiled. An outsider's refused opening had the same effect, and took the job's room.
 

@@ -1,6 +1,6 @@
 # A finished job that ran again was given a tiled array as a plain one
 
-- **Found by:** an independent tester of the library and the bindings.
+- **Found by:** an independent test of the library and the bindings.
 - **How it showed:** The second run found its result, never restored, and read tiles as if they were rows, with status 0.
 - **Cause:** A rank may ask for a plain array ahead of the restore that makes it plain. That was granted to any run of a command
   that had once restored.

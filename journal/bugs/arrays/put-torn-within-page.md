@@ -1,6 +1,6 @@
 # A put was not atomic within a page
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **How it showed.** Gets saw some rows of a page new and some old, and two puts left it mixed.
 

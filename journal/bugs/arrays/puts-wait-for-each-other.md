@@ -1,6 +1,6 @@
 # Puts waited for each other, and held up openings
 
-**Found by** an independent reviewer of [the earlier fix](tiles-move-under-others.md).
+**Found by** an independent review of [the earlier fix](tiles-move-under-others.md).
 
 **How it showed.** A put that waited for an unreachable page, or had timed out there, stopped healthy puts and every opening that changed a cut.
 A put inside a lock section waited for one that a checkpoint held back, and the checkpoint for the section. An opening waited past its timeout.

@@ -1,6 +1,6 @@
 # Refreshes hung after a restore if one had timed out
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **How it showed.** One rank's refresh timed out, all ranks restored, and the next refresh never ended.
 

@@ -1,6 +1,6 @@
 # A standard input that was refused looked empty
 
-- **Found by:** An independent tester of the launcher's fixes.
+- **Found by:** An independent test of the launcher's fixes.
 - **How it showed:** `fdsm run -- ./model <input` was stopped, a comment was added to the file, and the same command ended with
   status 0 and other bits. The program calls `fstat`, reads that many bytes, and so took its defaults.
 - **Cause:** A pipe took the place of an input that could not be given again, so that only a program that reads it is refused.

@@ -1,6 +1,6 @@
 # An attempt whose input was refused saved a step that was made from zeros
 
-- **Found by:** An independent tester of the launcher's fixes.
+- **Found by:** An independent test of the launcher's fixes.
 - **How it showed:** A program mapped the file that stood in for its standard input, or read it from another process group, and made a
   checkpoint before the launcher had ended it. With the right input the job then finished with other bits. The loss of the one host that had
   the input was enough.

@@ -1,6 +1,6 @@
 # A put said that nothing had happened after writing a part
 
-**Found by** an independent tester of histories.
+**Found by** an independent test of histories.
 
 **How it showed.** A job restored during an outsider's put, which returned `FDSM_INVALID`.
 

@@ -1,6 +1,6 @@
 # An opening outside a job went on through another's restore or load
 
-- **Found by:** an independent tester of the library and the bindings.
+- **Found by:** an independent test of the library and the bindings.
 - **How it showed:** A process opened a tile with another halo while a second restored, or loaded the array. Both succeeded, and in
   about half the rounds the array then held zeros, other cells or its old values.
 - **Cause:** The opening read the cells, and later put them in their new places with plain stores, which nothing could stop. Its

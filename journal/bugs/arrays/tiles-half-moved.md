@@ -1,6 +1,6 @@
 # A kill or an interrupt while tiles were rearranged ruined the array
 
-**Found by** the known issues, and independent testers of the library.
+**Found by** the known issues, and independent tests of the library.
 
 **How it showed.** In a job that does not restore, the array could never be read again.
 

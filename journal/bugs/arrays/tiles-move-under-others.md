@@ -1,6 +1,6 @@
 # Puts were lost, and gets and dumps gave wrong cells, while tiles were rearranged
 
-**Found by** independent testers of the bindings and of the clients.
+**Found by** independent tests of the bindings and of the clients.
 
 **How it showed.** With no fault, a fifth of the confirmed puts beside a job's opening were gone, and gets gave other cells' values. Two programs that only opened one array scrambled it for good.
 

@@ -1,6 +1,6 @@
 # A viewer's open tile showed other cells after a job had cut the array anew
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **How it showed.** Its refresh succeeded, most cells were wrong, and a synced store missed its cell.
 

@@ -1,6 +1,6 @@
 # A process's view showed other cells once they had moved, and its stores hit them
 
-**Found by** independent testers of the clients, and a review of [the earlier fix](viewer-tile-after-recut.md).
+**Found by** independent tests of the clients, and a review of [the earlier fix](viewer-tile-after-recut.md).
 
 **How it showed.** A process outside any job kept a plain array while a job tiled it, or a tile while a restore or a load changed the cut.
 

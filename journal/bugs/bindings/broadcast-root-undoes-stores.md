@@ -1,6 +1,6 @@
 # The root of a broadcast undid other ranks' stores, in Python and Fortran
 
-**Found by** an independent tester of the bindings.
+**Found by** an independent test of the bindings.
 
 **How it showed.** Rank 0 broadcast a column of a shared array, and the others then added to their own rows of it. Most additions were lost, with status 0.
 
@@ -12,7 +12,7 @@
 
 **Cost.** None.
 
-**Still open,** from a later tester: for a component of an array of a derived type, as `p%x`, gfortran 12 makes the copy in the caller, and puts it back after the library has returned.
+**Still open,** from a later test: for a component of an array of a derived type, as `p%x`, gfortran 12 makes the copy in the caller, and puts it back after the library has returned.
 The library sees only an ordinary array, and cannot hold the other ranks until then. `intent(in)` would stop the copy back, also for the receivers. A pointer argument would refuse
 every array that is no target. This is `fortran-component-copied-back`.
 

@@ -1,6 +1,6 @@
 # Fortran sections named by `associate` gave wrong sums, broadcasts, puts and gets
 
-**Found by** an independent tester of the bindings.
+**Found by** an independent test of the bindings.
 
 **How it showed.** `call dsm%allreduce(interior)` on a name for `a(1:nx, 1:ny)` used the first nx * ny elements of `a`, halos included, with status 0.
 

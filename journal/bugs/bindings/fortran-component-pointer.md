@@ -1,6 +1,6 @@
 # A Fortran pointer to a component gave wrong sums, and changed other components
 
-**Found by** an independent tester of the clients and connectors.
+**Found by** an independent test of the clients and connectors.
 
 **How it showed.** After `field => p%y` in one scope, `call dsm%allreduce(field)` in another summed half of the `y` and some of the `x`, with status 0.
 `broadcast`, `put` and `get` used the wrong cells too.

@@ -1,6 +1,6 @@
 # Fortran refused some empty arrays
 
-**Found by** an independent tester of the latest fixes.
+**Found by** an independent test of the latest fixes.
 
 **How it showed.** `allreduce(a(:, 3:1))` said "no memory holds 18446744073709551614 elements", and `put(pack(v, nothing))` "has no -1 cells".
 

@@ -1,6 +1,6 @@
 # A Fortran `get` that fails undoes other ranks' stores (open)
 
-- **Found by:** An independent tester of the fixes to the bindings.
+- **Found by:** An independent test of the fixes to the bindings.
 - **How it showed:** One rank's `get` of an array that does not exist, into a strided section of the block, undid another rank's synced
   stores there. 0.2.0 did so too.
 - **Cause:** The compiler copies the section for the call, and copies it back whatever the outcome.

@@ -1,6 +1,6 @@
 # Fortran calls refuse arguments that 0.2.0 got right
 
-**Found by** an independent tester of the latest fixes.
+**Found by** an independent test of the latest fixes.
 
 **How it showed.** After `field => p%y` in another scope, `broadcast`, `read`, `put` and `write` of `field` stop the program. So does a `write` of a part of a complex array with one column.
 

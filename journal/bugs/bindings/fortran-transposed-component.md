@@ -1,6 +1,6 @@
 # Fortran's `put` and `write` of `transpose(g%depth)` stored other components
 
-**Found by** an independent tester of the latest fixes.
+**Found by** an independent test of the latest fixes.
 
 **How it showed.** `call dsm%put('s', transpose(g%depth))` stored 1 10 100 3 for 1 3 2 4, with status 0. So did `transpose(z%re)`. 0.2.0 was right.
 

@@ -1,6 +1,6 @@
 # Changed Python code resumed the old checkpoint
 
-- **Found by:** An independent tester of the operator's tools.
+- **Found by:** An independent test of the operator's tools.
 - **How it showed:** Status 0 and wrong bits, with `python3 -u -m model`, an import over several lines, a script that is a link, or a compiled module.
 - **Cause:** The search for modules knew none of the four.
 - **Fix:** It reads Python's options and whole statements, follows the link, and counts compiled modules and their libraries among the job's input files. `$PYTHONPATH` and `$LD_LIBRARY_PATH` count also where `env` sets them in the command.

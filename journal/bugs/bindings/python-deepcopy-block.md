@@ -1,6 +1,6 @@
 # A deep copy of a Python `Block` detached the original
 
-**Found by** an independent tester of the bindings.
+**Found by** an independent test of the bindings.
 
 **How it showed.** After `copy.deepcopy` of a model that held its block, the next use of a view was a segmentation fault.
 

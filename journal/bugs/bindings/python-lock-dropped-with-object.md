@@ -1,6 +1,6 @@
 # A Python lock was released when a wrapper dropped its object
 
-**Found by** an independent tester of the fixes to the library.
+**Found by** an independent test of the fixes to the library.
 
 **How it showed.** After `block.lock(7).__enter__()`, two ranks were inside.
 

@@ -1,6 +1,6 @@
 # Python released a lock in a later section
 
-- **Found by:** an independent tester of the fix for a Ctrl-C at the end of a `with`. No release has this bug.
+- **Found by:** an independent test of the fix for a Ctrl-C at the end of a `with`. No release has this bug.
 - **How it showed:** A watchdog thread, or a logged traceback, kept the frame of `Lock.__enter__`. When it let go, the process lost the
   lock in whatever section it was in by then, and another process wrote inside that.
 - **Cause:** The last resort is a weak reference's callback. `release()` disarmed it by dropping the reference, but the frame had it too.

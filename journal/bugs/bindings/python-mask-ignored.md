@@ -1,6 +1,6 @@
 # Reductions ignored a NumPy mask
 
-**Found by** an independent tester of the bindings.
+**Found by** an independent test of the bindings.
 
 **How it showed.** `allreduce` of a masked array added the fill values, and `broadcast` dropped the mask.
 

@@ -1,6 +1,6 @@
 # A Python signal handler could hang a call, or leave a lock held
 
-**Found by** an independent tester of the bindings.
+**Found by** an independent test of the bindings.
 
 **How it showed.** A handler that called `sync()` hung the program at the eighth signal. A handler that raised while `with block.lock(n)` waited left the lock held for good.
 

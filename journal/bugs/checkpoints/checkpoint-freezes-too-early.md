@@ -1,6 +1,6 @@
 # A rank that waited in a checkpoint stopped every store on its node
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** A slower rank needed an answer from the first one's helper thread, and the job hung. An outsider's write waited for the slowest rank, and for ever if the job was killed there.
 

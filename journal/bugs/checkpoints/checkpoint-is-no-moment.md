@@ -1,6 +1,6 @@
 # A checkpoint beside other writers held a state that the block never had
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** A process stored each number to one page and then to another, while a process on another node took a checkpoint. After a restore the second page was
 ahead of the first, in 9 of 10 tries, with no fault.
@@ -16,5 +16,5 @@ A waiting node calls it off after a lease, so a dead taker costs no more than an
 
 The same gap let a store made during a checkpoint go unnoted, so that a job that had been given up resumed and undid it.
 
-A second tester found writes waiting up to 10 s after competing checkpoints were interrupted. A try now counts only if no other was committed meanwhile, and the wait counts from when the node
+A second test found writes waiting up to 10 s after competing checkpoints were interrupted. A try now counts only if no other was committed meanwhile, and the wait counts from when the node
 heard of the state (`WholeBlock.NorDoCheckpoints*`, `WholeBlock.AWriteLongAfter*`).

@@ -1,6 +1,6 @@
 # A checkpoint left out the stores of nodes without a rank
 
-**Found by** two independent testers, of pages and of clients' histories.
+**Found by** two independent tests, of pages and of clients' histories.
 
 **How it showed.** A driver stored a job's input through its mapping and started the job. The job's first restore turned it to zeros, and the driver's sync then said OK.
 

@@ -1,6 +1,6 @@
 # A checkpoint or restore got the old answer of another handle's
 
-- **Found by:** an independent tester of the library and bindings.
+- **Found by:** an independent test of the library and bindings.
 - **How it showed:** A process mapped the block through one node. Its checkpoint on a handle of another node timed out, and it detached that handle.
   The mapping handle's first checkpoint of that step then succeeded without a write that was acknowledged in between, and a restore likewise undid nothing.
   With no fault, checkpoints on both handles at once were refused.

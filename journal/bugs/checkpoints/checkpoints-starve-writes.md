@@ -1,6 +1,6 @@
 # Checkpoints outside a job starve their node's writes
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** While three processes of one node checkpointed in a loop, a write there waited 20 s.
 

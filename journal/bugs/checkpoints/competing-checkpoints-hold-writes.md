@@ -1,6 +1,6 @@
 # Competing checkpoints outside a job hold up their nodes' writes
 
-- **Found by:** An independent tester of the core's locks and writes.
+- **Found by:** An independent test of the core's locks and writes.
 - **How it showed:** With one process on each node checkpointing back to back, a write on such a node waited up to 0.5 s with 5 nodes, 2.6 s with 11 and 10.7 s with 23. With 1 s between the calls of 23 it was 1.2 s. No answer was wrong.
 - **Cause:** `Agent::change_record` repeats its swap in no order, and `Checkpoints::commit` starts again when another's commit has ended the `keeping` state. The node is frozen throughout.
 - **Still open:** `competing-checkpoints-hold-writes`. Programs that take turns by a lock of their own do not meet it.
@@ -12,7 +12,7 @@
 
 ## Tried, and taken back: a checkpoint that another has overtaken is done
 
-It counted as taken just before the winner, which has all its bytes. With 15 real nodes, the slowest write fell from 6.9 s to 0.22 s, and an independent tester's 280 checked rounds found nothing.
+It counted as taken just before the winner, which has all its bytes. With 15 real nodes, the slowest write fell from 6.9 s to 0.22 s, and an independent test's 280 checked rounds found nothing.
 The simulator did, in seed 7577642, one of 600,000. A process began a checkpoint of step 4 and was killed. The next took one of step 5, which the first overtook, and was told that it was saved.
 A restore then gave step 4, with the bytes of step 5. A wrong step is worse than a late write. `CompetingCheckpoints.OneThatHasReturnedIsNotReplacedByADeadCallers` tells that story, and gives step 4 when the trick is planted again.
 It needs both callers on one node, whose swap of the record is still being saved.

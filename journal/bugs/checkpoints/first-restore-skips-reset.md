@@ -1,6 +1,6 @@
 # A first restore without lending freed no locks, and let a write land in the job
 
-**Found by** an independent tester of clients' histories.
+**Found by** an independent test of clients' histories.
 
 **How it showed.** A write that was being relayed was acknowledged after the job's step 0, and undone at its next restart. An outsider's lock stayed held.
 

@@ -1,6 +1,6 @@
 # A checkpoint whose caller had gone kept its node from writing
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** With three of twelve hosts down, a checkpoint outside a job timed out, and its process detached. Every write on that node then waited, also to healthy pages.
 

@@ -1,6 +1,6 @@
 # A checkpoint that had timed out kept its node from writing
 
-- **Found by:** An independent tester of the core.
+- **Found by:** An independent test of the core.
 - **How it showed:** With three keepers of an unused shard down, a checkpoint outside a job timed out. Other processes' writes on that node
   still waited 15 s later.
 - **Cause:** The node went on with the checkpoint, and held back its stores until the end.

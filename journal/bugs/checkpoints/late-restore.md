@@ -1,6 +1,6 @@
 # A restore that was given up struck later
 
-**Found by** three independent testers.
+**Found by** three independent tests.
 
 **How it showed.** A restore timed out while a node was paused. Three checkpoints followed, the node woke, and its shards went back to old bytes or zeros.
 

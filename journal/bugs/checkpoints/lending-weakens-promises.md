@@ -1,6 +1,6 @@
 # By default, one crash put a confirmed store out of reach
 
-**Found by** the project's own review, and repeated by an independent tester of clients' histories.
+**Found by** the project's own review, and repeated by an independent test of clients' histories.
 
 **How it showed.** Two ranks took turns at a page, and one synced. The other's node was killed. With all keepers healthy the page was refused,
 and `--accept-loss` gave a word older than an outsider had read.

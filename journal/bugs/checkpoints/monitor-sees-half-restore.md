@@ -1,6 +1,6 @@
 # A locked reader outside the job saw a half-restored block
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** With pauses of 50 ms, a monitor read 16 words under the job's lock while the job restored. They differed, and every call succeeded.
 

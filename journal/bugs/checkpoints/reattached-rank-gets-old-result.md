@@ -1,6 +1,6 @@
 # A rank that attached again was given an earlier call's result
 
-- **Found by:** An independent tester of the library.
+- **Found by:** An independent test of the library.
 - **How it showed:** A rank ran two programs in turn, and its node was killed in between. The second program's reduction returned
   the first one's sum, or waited for ever.
 - **Cause:** The restarted node counted meetings from one again, and its partner took that for a late copy. Nothing ended a rank

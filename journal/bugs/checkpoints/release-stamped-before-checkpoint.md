@@ -1,6 +1,6 @@
 # A restore hid a cut section whose holder mapped through one node and locked through another
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** The lock's node was off the network for 0.3 s while another process's checkpoint was committed. The holder stored once more, and unlocked. After a restore the lock gave `FDSM_OK` over half a section.
 

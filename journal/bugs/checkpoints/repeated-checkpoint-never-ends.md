@@ -1,6 +1,6 @@
 # A checkpoint that was repeated after short timeouts never ended while a node was down
 
-**Found by** an independent tester of the fixes to checkpoints.
+**Found by** an independent test of the fixes to checkpoints.
 
 **How it showed.** With a timeout of 100 ms, 193 calls in 20 s all failed.
 

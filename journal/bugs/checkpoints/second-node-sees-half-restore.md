@@ -1,6 +1,6 @@
 # A section that reads through a second node sees a restore half done
 
-**Found by** an independent tester of the fix that keeps outsiders' sections out of a job's restore.
+**Found by** an independent test of the fix that keeps outsiders' sections out of a job's restore.
 
 **How it showed.** A monitor held a lock through one node and read through another, while a job restored. In 59 of 60 sections it read unequal words with `FDSM_OK`, and in 2 its unlock succeeded too.
 Loads from a mapping did the same. With both handles on one node, none did. A restore outside a job was seen half done only by `fdsm_read`, and no unlock confirmed that.

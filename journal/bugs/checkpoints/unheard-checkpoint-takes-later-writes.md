@@ -1,6 +1,6 @@
 # A checkpoint whose node died took in all later writes
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** A node was killed in a checkpoint outside a job. Ten seconds later another process wrote a word and restored, and the word stayed.
 

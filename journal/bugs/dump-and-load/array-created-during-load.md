@@ -1,6 +1,6 @@
 # An array that a program created during a load made the load fail, or lost its name
 
-- **Found by:** an independent tester of the clients.
+- **Found by:** an independent test of the clients.
 - **How it showed:** The program's array took the place that the load was filling. The load failed at its end, and "load it again"
   was refused, since the place had changed. By the code, `--replace` and a load that was taken back removed such a name.
 - **Cause:** A load closed the block's pages to others, but not the directory.

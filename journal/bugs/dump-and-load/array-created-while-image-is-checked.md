@@ -1,6 +1,6 @@
 # An image wiped an array that a program had created while the file was checked
 
-- **Found by:** an independent tester of the latest fixes.
+- **Found by:** an independent test of the latest fixes.
 - **How it showed:** A program created and wrote an array during the checksum pass of `fdsm load IMAGE`. Without `--replace`, the load
   succeeded and the cells were zero. If the image had new names, the load failed at its end and left the block closed.
 - **Cause:** The names were compared with the image's before that pass. Only a load of a new array looked at them again.

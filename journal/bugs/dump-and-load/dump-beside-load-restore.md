@@ -1,6 +1,6 @@
 # A dump beside `load --restore` copied a half-loaded block
 
-Found by an independent tester, who started the two together. The dump ended with status 0, and had pages of two files.
+Found by an independent test, who started the two together. The dump ended with status 0, and had pages of two files.
 
 Cause: the dump found a restore under way and finished it. It went on with the record that this returned, in which the load had begun.
 

@@ -1,6 +1,6 @@
 # `dump --restore` copied a half-loaded block
 
-**Found by** an independent tester of the fixes to checkpoints.
+**Found by** an independent test of the fixes to checkpoints.
 
 **How it showed.** With a load started within 30 ms, the dump had pages of two files, and status 0.
 

@@ -1,6 +1,6 @@
 # `fdsm dump --restore` undid a job that had finished meanwhile
 
-- **Found by:** An independent tester of the operator's tools.
+- **Found by:** An independent test of the operator's tools.
 - **How it showed:** A killed job was resumed, and finished at step 25, while `dump --restore` still copied step 10. The dump read again,
   restored again, and left the block at step 20, with status 0.
 - **Cause:** Each try obeyed the options anew. So did a first try that had waited for a running job to finish. A load likewise restored by

@@ -1,6 +1,6 @@
 # A dump kept the mode, owner and links of a draft that was there
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** With a `FILE.partial` of mode 666 left behind, the dump had that mode. Another name of that file was overwritten.
 

@@ -1,6 +1,6 @@
 # An image of 0.1.0 loaded with a step that nobody had checked
 
-**Found by** the project's own review, and shown by an independent tester of the operator's tools.
+**Found by** the project's own review, and shown by an independent test of the operator's tools.
 
 **How it showed.** An image taken at step 12 said step 10, and the job that went on from it did two steps twice.
 

@@ -1,6 +1,6 @@
 # A job that was given up stopped the dumps of later ones
 
-Found by an independent tester of the job record. After `fdsm dump --accept-loss` another job finished. A dump was then refused, with the
+Found by an independent test of the job record. After `fdsm dump --accept-loss` another job finished. A dump was then refused, with the
 advice to restore, which would have erased that job's results.
 
 Cause: only a job that had restored cleared the mark of a half-done step.

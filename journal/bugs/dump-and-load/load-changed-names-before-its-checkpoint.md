@@ -1,6 +1,6 @@
 # A load that failed left its names on the old checkpoint
 
-**Found by** two independent testers: of the operator's tools, and of disks and host changes.
+**Found by** two independent tests: of the operator's tools, and of disks and host changes.
 
 **How it showed.** After a failed or killed `load --replace`, the resumed job made its arrays anew behind the image's names, and ended with 0
 and a wrong answer. After a killed first `load --array`, a job found the array, full of zeros.

@@ -1,6 +1,6 @@
 # A load excluded nobody, and one that was cut short left a part
 
-**Found by** an independent tester of the operator's tools. That a part stayed in the block was a known issue.
+**Found by** an independent test of the operator's tools. That a part stayed in the block was a known issue.
 
 **How it showed.** Two loads at once both reported a checkpoint, which held parts of both files. A job that started during a load had its
 writes overwritten. After a killed load, a dump gave half of each file with status 0, and a load of another array took that into its checkpoint.

@@ -1,6 +1,6 @@
 # A load was refused only after it had changed the block
 
-**Found by** independent testers of the operator's tools and of clients' histories.
+**Found by** independent tests of the operator's tools and of clients' histories.
 
 **How it showed.** After a job that had failed, an image overwrote the block and was then refused, with any option. `load --restore` of raw
 bytes restored, and was then refused for want of `--step`.

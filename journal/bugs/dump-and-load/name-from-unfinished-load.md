@@ -1,6 +1,6 @@
 # A program got a name from an unfinished load, and its pointer led into another array
 
-- **Found by:** an independent tester of the latest fixes.
+- **Found by:** an independent test of the latest fixes.
 - **How it showed:** `fdsm load --replace` was killed while it made names. A program that had attached earlier asked for an array, and got
   the image's offset. After `fdsm dump --restore` its pointer read and overwrote the array that lay there before.
 - **Cause:** Only new names were refused during a load, and only programs that had attached during it could not find one.

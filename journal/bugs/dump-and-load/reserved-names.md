@@ -1,6 +1,6 @@
 # A program's array was overwritten because tiles use its name
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **How it showed.** An array named `#spare0` lost its saved cells when another was tiled.
 

@@ -1,6 +1,6 @@
 # `dump --salvage` copied nothing after a job that lends
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** With three keepers lost during the job, `--salvage` failed on the first lent page and asked for `--accept-loss`, which changed nothing.
 

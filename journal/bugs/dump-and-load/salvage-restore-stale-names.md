@@ -1,6 +1,6 @@
 # Salvage gave another array's bytes
 
-- **Found by** an independent tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **Showed as** the bytes of `b` from `dump --salvage --restore --array a`, with status 0, after a `load --replace` was killed
   and three keepers were lost.
 - **Cause.** The array was looked up among the unfinished load's names, and the restore then brought back the old ones.

@@ -1,6 +1,6 @@
 # `load --step 0100` gave step 64
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** A step from a padded file name made the job repeat 36 steps.
 

@@ -1,6 +1,6 @@
 # A load of a tiled array that was cut short could not be repeated
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** The second load asked for `--step`, as the block had been written since its checkpoint.
 

@@ -1,6 +1,6 @@
 # The example batch script started over when it was submitted again
 
-- **Found by:** An independent tester of the launcher, by reading.
+- **Found by:** An independent test of the launcher, by reading.
 - **How it showed:** After a time limit, a new submission began at step 0. Where Slurm signals only the tasks, the launchers never
   got SIGTERM.
 - **Cause:** The folder was named after the Slurm job, and each task was a shell that passed no signal on.

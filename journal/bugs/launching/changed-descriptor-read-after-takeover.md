@@ -1,6 +1,6 @@
 # A changed descriptor was read after a late takeover
 
-- **Found by:** an independent tester of the operator's tools.
+- **Found by:** an independent test of the operator's tools.
 - **How it showed:** A job resumed with other bytes on `3<file`, restarted once, made a checkpoint and lost rank 0's host. It then read the new file, and ended
   with status 0 and a mixture of both.
 - **Cause:** A host that took over heeded the mark on a descriptor that differed only until the next checkpoint, although that shows just that nobody has read it yet.

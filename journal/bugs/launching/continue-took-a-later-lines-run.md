@@ -1,6 +1,6 @@
 # After a requeue, `--continue` took a later line's run
 
-- **Found by:** An independent tester of `--continue`, by reading.
+- **Found by:** An independent test of `--continue`, by reading.
 - **How it showed:** A script gave one command with `--continue`, and then with `--fresh` and other inputs. After a requeue the first line went on from the second's checkpoint, with status 0.
 - **Cause:** A run with `--continue` was not counted among its batch job's runs, and the option waived the check for several.
 - **Fix:** It is counted, and does not waive it. `--resume` or a new submission goes on.

@@ -1,6 +1,6 @@
 # A cluster and a moved copy of it mixed their pages
 
-- **Found by:** An independent tester of the operator's tools.
+- **Found by:** An independent test of the operator's tools.
 - **How it showed:** A copy had been moved to other hosts, one of which the original had retired. With both running, each read the other's values, and acknowledged writes were overwritten.
 - **Cause:** A copy keeps the id and the key, and the greeting had only node numbers. Differing lists were compared only after two leases.
 - **Fix:** The greeting has a digest of the addresses that its sender lists for both ends, and they must agree.
@@ -10,7 +10,7 @@
 
 ## Tried, and taken back: hearing a peer only once its list has agreed
 
-A start of a peer was heard only after its list had agreed with this node's, by its digest or else entry by entry. That ended the mixing. An independent tester
+A start of a peer was heard only after its list had agreed with this node's, by its digest or else entry by entry. That ended the mixing. An independent test
 then broke it twice, in ordinary operation:
 
 | What was done | What happened |

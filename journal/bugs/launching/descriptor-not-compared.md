@@ -2,7 +2,7 @@
 
 ## zsh's `<(command)`
 
-- **Found by:** An independent tester of the launcher's fixes.
+- **Found by:** An independent test of the launcher's fixes.
 - **How it showed:** Under zsh, a job resumed with another `<(command)` and ended with status 0. A restarted rank that read it ended the job.
 - **Cause:** Only pipes from 32 on counted as the job's own. zsh counts from 11 up.
 - **Fix:** zsh also names them `/proc/self/fd/N`, where scripts that share a pipe write `/dev/fd/N`. Such a name from 11 on now counts.
@@ -11,7 +11,7 @@
 
 ## Files, short pipes, and a standard input with the size zero
 
-- **Found by:** The same tester.
+- **Found by:** The same test.
 - **How it showed:** Status 0 after a resume with `7<file` at another offset, with another file that the job maps only for a moment or may not open, with
   another `7< <(echo ...)`, or with another file of `/proc` as standard input.
 - **Cause:** A descriptor's file was compared only if it was seen to be read, and then by name and as a whole. Pipes were not compared, and standard input
@@ -27,7 +27,7 @@
 
 ## Bugs of the glances
 
-- **Found by:** An independent tester of that fix.
+- **Found by:** An independent test of that fix.
 - **Test:** `launch.input`, as below.
 
 | How it showed | Cause | Fix | Test |
@@ -44,7 +44,7 @@
 
 ## One changed descriptor made a takeover refuse the others
 
-- **Found by:** An independent tester of those fixes.
+- **Found by:** An independent test of those fixes.
 - **How it showed:** Each host had its own `7<file`, and a lock file with a pid on descriptor 9. A takeover just after a resume refused descriptor 7.
 - **Cause:** The list was confirmed whole or not at all.
 - **Fix:** It is confirmed with a mark on each glance that differed, and a host that takes over compares only those.

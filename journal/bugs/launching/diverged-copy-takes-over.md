@@ -1,6 +1,6 @@
 # One node from a copy of the cluster overwrote the original's block
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** A stopped cluster was copied, and the copy was used. One of its nodes' folders then took the place of the original's, and the whole block became the copy's.
 
@@ -26,7 +26,7 @@ record of that start has all that counted. The keeper overwrites its seals befor
 
 ## Copies with as many starts
 
-**Found by** a later tester, and the second case by reading the code.
+**Found by** a later test, and the second case by reading the code.
 
 **How it showed.** The original was ahead only by resets of a running cluster: the copy's era was adopted, and a restore gave zeros. And if the copy was ahead, but the original's nodes had stopped
 at different times, some shards became the copy's although `status` said `diverged`.
@@ -41,7 +41,7 @@ at different times, some shards became the copy's although `status` said `diverg
 
 ## A copy that has replaced two keepers
 
-**Found by** an independent tester of the fixes above.
+**Found by** an independent test of the fixes above.
 
 **How it showed.** `status` said `diverged`, yet 19 of 64 shards opened on the copy's record, and the original's writes to them were gone for good.
 
@@ -55,7 +55,7 @@ at different times, some shards became the copy's although `status` said `diverg
 
 ## A seal with a higher number passed for knowledge of the copy's start
 
-**Found by** the same tester.
+**Found by** the same test.
 
 **How it showed.** The original's last start was killed between seals and records. Then up to 39 of 64 shards opened on the copy's record, in 4 of 9 runs. And one node of a running cluster was stopped, and at once
 started on the folder of a copy: in 3 of 60 runs, one shard lost its acknowledged writes and its checkpoint.

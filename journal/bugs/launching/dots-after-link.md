@@ -1,6 +1,6 @@
 # `--dir` with `..` after a link named two folders
 
-- **Found by:** An independent tester of the operator's tools.
+- **Found by:** An independent test of the operator's tools.
 - **How it showed:** `run --fresh` erased a cluster that was not named, and `dump` with the same `--dir` gave an older result, all with
   status 0.
 - **Cause:** The launcher removed `..` from the text of the path. Other commands left it to the kernel.

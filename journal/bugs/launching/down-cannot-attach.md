@@ -1,6 +1,6 @@
 # `cluster down` dropped the stores of a node that it could not attach to
 
-- **Found by:** An independent tester of the operator's tools.
+- **Found by:** An independent test of the operator's tools.
 - **How it showed:** On running nodes of 0.2.0, or on a node whose socket had been removed, `down` exited with 0, and every unsynced store was gone.
 - **Cause:** A failed attach counted as nothing to save. The node then got two signals, which tell it not to save by itself.
 - **Fix:** Such a node gets one SIGTERM while the others still run, and its log says whether it saved. If it runs another program file, `down` first runs that file's
@@ -12,7 +12,7 @@
 
 ## Bugs of that fix
 
-An independent tester found these.
+An independent test found these.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |

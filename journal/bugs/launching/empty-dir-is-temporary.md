@@ -1,6 +1,6 @@
 # `--dir ""` removed the result
 
-- **Found by:** An independent tester of the launcher.
+- **Found by:** An independent test of the launcher.
 - **How it showed:** With an unset variable for `--dir`, the job ran in a temporary folder.
 - **Cause:** Empty stood for absent.
 - **Fix:** It is refused.

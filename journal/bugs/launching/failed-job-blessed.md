@@ -1,6 +1,6 @@
 # A job that never restores ran again on its own changes after a load, a restore or an upgrade
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** The same command was accepted, and added to its own sums, after a load of another array, after `dump --restore` to a checkpoint of its own, and after an upgrade from 0.2.0.
 

@@ -1,6 +1,6 @@
 # A failed `--resume` let another standard input pass
 
-- **Found by:** An independent tester of the fixes to resuming.
+- **Found by:** An independent test of the fixes to resuming.
 - **How it showed:** A job was given `--resume` with another standard input, and failed before its restore. The plain command then
   went on with that input from the old checkpoint.
 - **Cause:** `--resume` drops the list of inputs. The record noted that the option had been needed for a changed file, but not for a

@@ -1,6 +1,6 @@
 # A --resume that failed at once let a finished or changed job run unasked
 
-- **Found by:** an independent tester of recent fixes.
+- **Found by:** an independent test of recent fixes.
 - **How it showed:** The plain command was refused, and `--resume` failed at start-up. The plain command then ran with status 0: a finished job
   gave 200 in place of 100, and one with another program or input file went on from the old checkpoint.
 - **Cause:** The start of a run replaced the record's last job and its list of inputs, which is all that those refusals rest on.

@@ -1,6 +1,6 @@
 # After a false start, a dump gave a half-done step
 
-**Found by** independent testers of the launcher and of the operator's tools.
+**Found by** independent tests of the launcher and of the operator's tools.
 
 **How it showed.** A job was stopped in a step, and resumed with a mistyped option. `fdsm dump` then succeeded, with cells of two steps.
 

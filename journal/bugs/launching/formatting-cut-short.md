@@ -1,6 +1,6 @@
 # A formatting that was cut short left a folder that never served
 
-- **Found by:** An independent tester of the launcher.
+- **Found by:** An independent test of the launcher.
 - **How it showed:** After a signal in the first moments of `fdsm run`, the same command waited until it gave up, also with
   `--fresh`.
 - **Cause:** `cluster.toml` was written first, and nodes that were not yet formatted then started as lost disks.

@@ -1,6 +1,6 @@
 # After a requeue, `--fresh` took up another run or erased its own
 
-- **Found by:** An independent tester of the launcher.
+- **Found by:** An independent test of the launcher.
 - **How it showed:** A sweep that was requeued between two runs resumed the finished first as its second: status 0, wrong bits. A
   script with a spin-up erased its long run's checkpoint.
 - **Cause:** The rule counted erasures, and did not ask whether the last run had finished.

@@ -1,6 +1,6 @@
 # `--fresh` did not reopen a memory cluster whose hosts had changed
 
-- **Found by:** An independent tester of the operator's tools.
+- **Found by:** An independent test of the operator's tools.
 - **How it showed:** In an allocation with one more host, the cluster never served unless that host's launcher came last. With the first host forgotten, the others waited for it.
 - **Cause:** The new formatting kept the old founders. An added host took no part: it started its node under the old id, and the founders took that for a running cluster and
   joined it, all blank. Forgotten founders stayed the first keepers, and the first host the collector.

@@ -1,6 +1,6 @@
 # A job that failed before its restore, and was given up, undid another process's write
 
-- **Found by:** an independent tester of the operator's tools.
+- **Found by:** an independent test of the operator's tools.
 - **How it showed:** A stopped job was rebuilt and given `--resume`, and failed before its `fdsm_restore`. `dump --restore` gave it up,
   and another process wrote. The same command, with no option, then resumed and undid that write, with status 0.
 - **Cause:** A changed program is not known to restore, and only a job known to restore had others' writes noted once it was given up.

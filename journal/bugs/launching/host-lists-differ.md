@@ -1,6 +1,6 @@
 # `status` said healthy while hosts went by different lists
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** Two `cluster add` commands reached the hosts in different orders, so node 6 was one machine for some and another for the rest.
 

@@ -1,6 +1,6 @@
 # Under `join`, ranks waited for ever for one that was gone
 
-- **Found by:** An independent tester of the launcher.
+- **Found by:** An independent test of the launcher.
 - **How it showed:** With `srun` and no `-K`, a rank that was killed, lost its node or exited early left the others in their next
   collective call, despite `--give-up-after`.
 - **Cause:** Nobody watched the ranks' locks, and no stand-in took a finished rank's place.

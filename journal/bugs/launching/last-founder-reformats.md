@@ -1,6 +1,6 @@
 # The last founder formatted a new cluster over the running one
 
-- **Found by:** An independent tester of the operator's tools.
+- **Found by:** An independent test of the operator's tools.
 - **How it showed:** Four of five founders had been retired. The fifth lost its disk, and `cluster up` wrote a new id to the
   shared `cluster.toml`, after which all other nodes refused their data.
 - **Cause:** Only working founders were asked whether they were blank, and there were none.

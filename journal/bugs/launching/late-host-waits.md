@@ -1,6 +1,6 @@
 # A host that came back after the end waited until it gave up
 
-- **Found by:** The project's own list of limits; an independent tester of the launcher showed it.
+- **Found by:** The project's own list of limits; an independent test of the launcher showed it.
 - **How it showed:** It waited ten minutes for a cluster that had stopped.
 - **Cause:** Its own disk does not know that the job finished, and hosts that are gone look like hosts that are still booting.
 - **Fix:** Launchers that finish without some host leave a note beside the key file. A host whose cluster does not serve reads it.
@@ -12,7 +12,7 @@
 
 ## After a failure
 
-An independent tester of the launcher found that a host which misses the end of a failed job waits until it gives up, even with a shared folder.
+An independent test of the launcher found that a host which misses the end of a failed job waits until it gives up, even with a shared folder.
 Only a finished run left a note.
 
 - **Fix:** A failed run leaves one too, with its status. A launcher that had joined that very run ends with it.

@@ -1,6 +1,6 @@
 # A launcher joined another experiment's job
 
-- **Found by:** An independent tester of the launcher.
+- **Found by:** An independent test of the launcher.
 - **How it showed:** Hosts ran one command in several working folders in turn. A host whose launcher was killed went on to the
   next, took a rank of the last, and gave it its own input: status 0, wrong bits. In the same way `--no-lending` was ignored after
   an interrupted try, and a host with an outdated list never started a rank, though the job finished.

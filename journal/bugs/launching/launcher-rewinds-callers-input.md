@@ -1,6 +1,6 @@
 # A launcher moved the offset of a list that its caller was reading
 
-- **Found by:** An independent tester of the launcher's fixes.
+- **Found by:** An independent test of the launcher's fixes.
 - **How it showed:** `while read p; do fdsm run ... & done <list` ran some lines twice, although no program read its input. A standard input
   of 200 GB, of which the program read the end, kept the launcher from ending.
 - **Cause:** Every attempt rewound the descriptor that the launcher shares with its caller. The launcher summed a file up to wherever the

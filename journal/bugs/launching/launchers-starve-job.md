@@ -1,6 +1,6 @@
 # The checks of the launchers kept a crowded job from starting
 
-**Found by** an independent tester of load and the network.
+**Found by** an independent test of load and the network.
 
 **How it showed.** With 60 hosts on one core no rank started in 100 s, and healthy hosts were given up.
 

@@ -1,6 +1,6 @@
 # `--node 010` stopped node 8
 
-- **Found by:** An independent tester of the operator's tools.
+- **Found by:** An independent test of the operator's tools.
 - **How it showed:** So `-n 010` gave eight ranks.
 - **Cause:** The parser takes a leading zero for octal.
 - **Fix:** Every whole number among the options of `fdsm` loses its leading zeros first.

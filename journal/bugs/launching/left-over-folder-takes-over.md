@@ -1,6 +1,6 @@
 # A folder left from an abandoned history overwrote the block
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** A backup was unpacked over a cluster that had grown since. `cluster add` reused the left-over folders, and the whole block went back to their data.
 

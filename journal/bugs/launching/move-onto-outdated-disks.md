@@ -1,6 +1,6 @@
 # A cluster moved back onto outdated local disks
 
-- **Found by:** An independent tester of the operator's tools.
+- **Found by:** An independent test of the operator's tools.
 - **How it showed:** A shared folder had each `node-I/data` linked to a local disk. After three allocations that each changed two hosts,
   the first hosts came again, and counters had lost acknowledged additions. The cluster said healthy throughout.
 - **Cause:** That `node-I` exists was taken to mean that its data is shared. Moved nodes started blank, and later took up what they had left behind.

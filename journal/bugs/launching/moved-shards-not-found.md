@@ -1,6 +1,6 @@
 # After a restart, shards that had left their first keepers were found late or never
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** With five founders retired, reads took up to 9.9 s after a restart. If the retired nodes ran with empty folders, the cluster never served.
 

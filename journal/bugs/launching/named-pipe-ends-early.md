@@ -1,6 +1,6 @@
 # A named pipe on standard input ended for good with its first writer
 
-- **Found by:** An independent tester of the launcher's fixes.
+- **Found by:** An independent test of the launcher's fixes.
 - **How it showed:** A rank that read on after the end of its input never got what a second writer sent. With 0.2.0 it did.
 - **Cause:** The launcher passes a pipe on through one of its own, and closed that for good. If the first writer had sent nothing, the rank got `/dev/null`.
 - **Fix:** The rank sees the end, and the launcher opens its own pipe again when the named one has another writer. A restart replays all writers' bytes in
@@ -12,7 +12,7 @@
 
 ## A restarted rank got a later writer's bytes
 
-- **Found by:** An independent tester of that fix.
+- **Found by:** An independent test of that fix.
 - **How it showed:** Rank 0 read one writer to its end. Somebody then wrote the next job's input, and a restart gave the rank both: status 0 and other bits.
 - **Cause:** The first end lifted the bound on the input's size for all later attempts.
 - **Fix:** Each attempt is bound to the first end again, unless a rank has read beyond it. If further bytes are waiting when the rank gets there, it finds a trap.

@@ -1,6 +1,6 @@
 # A new folder adopted the last job's cluster
 
-- **Found by:** An independent tester of the launcher.
+- **Found by:** An independent test of the launcher.
 - **How it showed:** With a new `--dir` for each job, one node that was slow to stop gave its id to the next job's blank hosts.
   They never served.
 - **Cause:** One answer with the same plan was enough to join, and the plan cannot include the folder, because hosts may name

@@ -1,6 +1,6 @@
 # Only the leader knew of an unfinished job
 
-- **Found by:** An independent tester of `--continue`, by reading.
+- **Found by:** An independent test of `--continue`, by reading.
 - **How it showed:** Each host had its own `--dir` path. Host 0 was lost, and later all disks were cleaned. `--continue` began at step 0.
 - **Cause:** One note held the leader's path, and only the next leader's opinion counted. Two jobs whose folders had the same name also shared that note.
 - **Fix:** Every host leaves a note under its own path, with its host name taken out. Any host that knows of missing work tells the leader before it answers the roll.

@@ -1,6 +1,6 @@
 # A job on other hosts' own disks silently started over
 
-- **Found by:** The project's own list of limits; an independent tester of the launcher showed it.
+- **Found by:** The project's own list of limits; an independent test of the launcher showed it.
 - **How it showed:** Under Slurm with node-local folders, a requeue on other hosts began at step 0.
 - **Cause:** Blank hosts have nobody to ask.
 - **Fix:** The first host leaves a note beside the key file until the job has finished. Blank hosts that find one for their job,

@@ -1,6 +1,6 @@
 # Inputs on descriptors that a resumed job did not compare
 
-- **Found by:** An independent tester of the launcher's fixes.
+- **Found by:** An independent test of the launcher's fixes.
 - **How it showed:** A job resumed with other bytes, and status 0: after it had read less than a page of a pipe, as a Fortran namelist does;
   when rank 0's host was lost during the resume's set-up; when the change lay past 64 MB; when `<(command)` was inside a longer argument;
   and when standard input was also opened by name. A script's next run with another `<(command)` rejoined the last.
@@ -14,7 +14,7 @@
 
 ## Hosts with pipes of their own
 
-- **Found by:** An independent tester of that fix.
+- **Found by:** An independent test of that fix.
 - **Cause:** The host that took over could not know that the first had found its pipes unchanged, so it compared its own.
 - **Fix:** If the first host can see all of each pipe, and they are the same, it marks the list as this run's before its ranks start.
 - **Test:** `launch.input`: `test_hosts_with_pipes_of_their_own_*`.

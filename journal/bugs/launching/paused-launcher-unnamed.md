@@ -1,6 +1,6 @@
 # A suspended launcher held the job up for ever, unnamed
 
-- **Found by:** An independent tester of the launcher.
+- **Found by:** An independent test of the launcher.
 - **How it showed:** All ranks had finished, and the other launchers waited without a word, past `--give-up-after`.
 - **Cause:** Its node kept its lock, and a launcher that is not done looks like one whose ranks are at work.
 - **Fix:** `launch/reports/pulse`: a launcher or `join` that is not done changes a word now and then. One whose word stands still while

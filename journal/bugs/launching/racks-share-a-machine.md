@@ -1,6 +1,6 @@
 # With racks, a shard's keepers shared a machine
 
-**Found by** an independent tester of the keepers.
+**Found by** an independent test of the keepers.
 
 **How it showed.** Ten hosts of four slots in two racks. One host was lost, and 14 of 256 acknowledged writes with it.
 

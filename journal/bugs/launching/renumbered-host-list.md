@@ -1,6 +1,6 @@
 # Running nodes took up a host list that renumbered them
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** A host was put at the top of `cluster.toml`. Every node then had another's address, and `status` said healthy.
 

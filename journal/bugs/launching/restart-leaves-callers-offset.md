@@ -1,6 +1,6 @@
 # After a restart, the script's next command got lines that the job had used
 
-- **Found by:** An independent tester of the launcher's fixes.
+- **Found by:** An independent test of the launcher's fixes.
 - **How it showed:** In `{ fdsm run ...; cat; } <list`, `cat` began where the first attempt had stopped. It repeated lines, or missed those that a
   killed rank had buffered. So it did with `7<list`.
 - **Cause:** Later attempts read through an offset of their own, so as not to rewind a loop around the launcher, and nothing told the caller's.

@@ -1,6 +1,6 @@
 # A job was restarted on a block that could not be put back
 
-**Found by** three independent testers.
+**Found by** three independent tests.
 
 **How it showed.** Ranks added their shares to the block and called `fdsm_restore`. One was killed before step 0 was saved. They added again, and the job ended with 0 and wrong bits.
 

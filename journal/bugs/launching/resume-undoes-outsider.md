@@ -1,6 +1,6 @@
 # A resumed job undid another process's acknowledged write
 
-**Found by** the project's own review, and repeated by an independent tester.
+**Found by** the project's own review, and repeated by an independent test.
 
 **How it showed.** A launcher was killed or paused, a process wrote and was told OK, and the job's next restore took that back.
 

@@ -1,6 +1,6 @@
 # A job could not resume after a host was retired
 
-- **Found by:** An independent tester of the operator's tools.
+- **Found by:** An independent test of the operator's tools.
 - **How it showed:** The retired host said so and exited. The others waited for its node until they gave up.
 - **Cause:** The launcher refused before it started the nodes, which still kept pages.
 - **Fix:** It runs them until the cluster is healthy without them, or has stopped, and says which. A first version took any serving shard for a

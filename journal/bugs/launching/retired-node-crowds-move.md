@@ -1,6 +1,6 @@
 # After a host was retired, a move put two keepers on one host and none on another
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** A cluster of five working nodes and a retired one moved to five other hosts, and did not survive two of them. If the retired node's folder
 had been removed, it did not move at all.

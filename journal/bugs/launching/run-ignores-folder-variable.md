@@ -1,6 +1,6 @@
 # `fdsm run` ignored `$FDSM_DIR`
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** With the variable set, `load`, `run` and `dump` gave the input back, with status 0: the job had run on a temporary block.
 

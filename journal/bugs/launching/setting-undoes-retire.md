@@ -1,6 +1,6 @@
 # A new setting undid a retire
 
-- **Found by** an independent tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **Showed as** a third of the block lost. One host of a shared folder was restarted with `cluster up --memory` on a slow disk,
   while `cluster retire` succeeded elsewhere. `status` said healthy, and the three retired hosts' disks were removed.
 - **Cause.** Only `add`, `retire` and `forget` took `cluster.lock`. A new setting, a move and a new cluster id each saved the

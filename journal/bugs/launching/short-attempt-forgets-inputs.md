@@ -1,6 +1,6 @@
 # An attempt that ended early made the cluster forget the job's inputs
 
-- **Found by:** An independent tester of the operator's tools.
+- **Found by:** An independent test of the operator's tools.
 - **How it showed:** A launcher was killed just as it resumed a job. An input was then changed, and the same command ended with
   status 0 and other bits.
 - **Cause:** The list held only if it had the number of the last attempt, and got that only once every file had been hashed again.

@@ -1,6 +1,6 @@
 # A job from a backup "finished" without running
 
-- **Found by** an independent tester of the operator's tools.
+- **Found by** an independent test of the operator's tools.
 - **Showed as** "finished" and status 0 from `fdsm run`, although no rank had run. The folder had been put back from a backup, and
   the other hosts' nodes died while this host waited for their launchers.
 - **Cause.** The note beside the key that tells a late host of a finish names the run by its number, which comes again after a
@@ -11,7 +11,7 @@
 
 ## A launcher that was held up removed a true note
 
-- **Found by** an independent tester of that fix, who delayed the reading of the note by 25 s.
+- **Found by** an independent test of that fix, who delayed the reading of the note by 25 s.
 - **Showed as** a host that waited until it gave up, although the job had finished meanwhile.
 - **Cause.** The launcher judged the note by a job record that was older than the note. The removal at the start of the ranks did the same.
 - **Fix.** In both places, a launcher that finds a note reads the record again, and removes the note only if a run is still active.

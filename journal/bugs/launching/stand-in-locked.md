@@ -1,11 +1,11 @@
 # Ranks locked a stand-in for their lock file
 
-- **Found by:** An independent tester of the launcher's fixes.
+- **Found by:** An independent test of the launcher's fixes.
 - **How it showed:** A job had a lock file on `9<lock`, whose contents changed between two runs. After the resume, a rank's `flock 9` excluded nobody.
   0.2.0 passed the file on as it was.
 - **Cause:** An inherited file with other bytes is replaced by a trap, which is another file.
 - **Tried, and taken back:** The launcher saw the ranks' `flock` in its own `/proc/self/fdinfo`, and gave no trap for a file that they had locked exclusively
-  with its offset unmoved. An independent tester then had a job lock its input and map it, or `pread` it late. It resumed with a changed file, and ended
+  with its offset unmoved. An independent test then had a job lock its input and map it, or `pread` it late. It resumed with a changed file, and ended
   with status 0 and a mixed result, which is worse. `test_a_file_that_ranks_lock_and_map_is_still_compared` shows that.
 - **Open:** `stand-in-locked`.
 

@@ -1,6 +1,6 @@
 # Rank 0 got parts of its input twice if it enlarged its pipe
 
-**Found by** an independent tester of the fixes to the launcher.
+**Found by** an independent test of the fixes to the launcher.
 
 **How it showed.** After `F_SETPIPE_SZ`, a program read 1,052,672 bytes for 588,895, with status 0.
 

@@ -1,6 +1,6 @@
 # A stopped job's nodes left too early
 
-- **Found by:** An independent tester of the launcher.
+- **Found by:** An independent test of the launcher.
 - **How it showed:** After SIGTERM, a rank that stored its state and exited with 0 lost a fifth of it. With three spares, the
   ranks could not take a last checkpoint.
 - **Cause:** The launcher stopped its nodes as soon as its own ranks had gone, without saving, and told the other hosts to end the

@@ -1,6 +1,6 @@
 # A node that outlived a restart of the others wrote into the last checkpoint
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** One host was cut off while a checkpoint was taken outside a job. The other four restarted, and the network healed. Later
 writes replaced the checkpoint's bytes.

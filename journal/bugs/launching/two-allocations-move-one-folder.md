@@ -1,6 +1,6 @@
 # Two allocations both moved one folder
 
-- **Found by:** An independent tester of the launcher. The data stayed right in five races.
+- **Found by:** An independent test of the launcher. The data stayed right in five races.
 - **How it showed:** Two allocations started at once on a shared folder, and the second moved the cluster away from the first.
 - **Cause:** A move asked only whether nodes run. Between a command's look at the description and its nodes' start, nothing showed that it was there.
   Where locks reach all hosts, the two then divided the nodes. Where they do not, both could open the same logs.

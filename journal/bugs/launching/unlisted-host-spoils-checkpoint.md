@@ -1,6 +1,6 @@
 # A host that a checkpoint's taker did not list wrote into that checkpoint
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** `cluster add` had reached all hosts but one. A checkpoint taken there returned, a program on the new host wrote, and a restore kept that write.
 A forgotten host that came back with its old list started, joined and did the same.

@@ -1,6 +1,6 @@
 # With $FDSM_DIR set, `fdsm cluster` ignored --dir
 
-- **Found by:** an independent tester of the operator's tools.
+- **Found by:** an independent test of the operator's tools.
 - **How it showed:** `fdsm cluster down --dir scratch` stopped the cluster in `$FDSM_DIR`, with status 0. That one kept its block in
   memory, so the block was gone. `up`, `add` and `retire` did likewise.
 - **Cause:** All five verbs stored `--dir` in one variable, and the parser applies the environment to verbs that were not given too.

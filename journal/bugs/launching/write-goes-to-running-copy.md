@@ -1,6 +1,6 @@
 # A write went to a running copy of the cluster
 
-- **Found by:** an independent tester of [the fix for clusters side by side](clusters-told-apart-by-path.md).
+- **Found by:** an independent test of [the fix for clusters side by side](clusters-told-apart-by-path.md).
 - **How it showed:** A stopped cluster was copied, and the copy ran with the same addresses in another network namespace. A process had a handle on each.
   While it held a lock of the first, its write to the second was confirmed and made in the first.
 - **Cause:** The library knew a cluster by its id and first address. Nothing that is stored can do better: a node of the original, in a container with a folder of

@@ -1,6 +1,6 @@
 # A node forgot unconfirmed stores when their process had no link
 
-- **Found by:** Independent testers of the core and of recent fixes.
+- **Found by:** Independent tests of the core and of recent fixes.
 - **How it showed:** After another's restore had undone a store, a sync succeeded: in a process that had called `exec` since, and in a parent that attached after its child's store was saved.
   The other way round, a process whose detach had failed on a stalled node was fenced for a restore that came before its stores.
 - **Cause:** The node kept its accounts by handle. One who had no handle at the time of a save got no account, and an account went with the last handle.

@@ -1,6 +1,6 @@
 # Large reads and writes on the block failed under `ulimit -v`
 
-**Found by** an independent tester of the fixes to the library.
+**Found by** an independent test of the fixes to the library.
 
 **How it showed.** `read` with a buffer of 512 MiB gave `ENOMEM`, even for five bytes from a pipe.
 

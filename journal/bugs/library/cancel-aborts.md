@@ -1,6 +1,6 @@
 # Cancelling a thread aborted the process
 
-- **Found by:** an independent tester of the library.
+- **Found by:** an independent test of the library.
 - **How it showed:** `pthread_cancel` of a thread that made calls ended in `terminate called without an active
   exception`.
 - **Cause:** The calls reach cancellation points, such as the write that wakes the node, inside functions that let

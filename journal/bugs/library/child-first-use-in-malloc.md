@@ -1,6 +1,6 @@
 # A forked child hung if it first used the block in a handler that had interrupted malloc
 
-- **Found by:** an independent tester of the clients and connectors.
+- **Found by:** an independent test of the clients and connectors.
 - **How it showed:** 6 of 10 children hung for ever, whose `SIGALRM` handler added one to a word of the block.
 - **Cause:** The first use starts a thread, which attaches. The library's `pthread_create` allocated, and so waited for the
   lock that the interrupted code held.
@@ -11,7 +11,7 @@
   starting the thread at the fork would mend only the first, and would make `unshare` and `setns` fail in every child. The second
   needs an attachment, a mapping and a guard that never allocate. A load from the block beforehand avoids both.
 
-  Another tester found a third way, which is fixed: the parent had about 12 threads or more. Their stacks exceed glibc's cache of 40 MB, so joining the
+  Another test found a third way, which is fixed: the parent had about 12 threads or more. Their stacks exceed glibc's cache of 40 MB, so joining the
   thread that attached freed some, and `free` waited for the heap's lock. That thread is detached now.
 - **Test:** `Mapping.AChildOfForkMayFirstUseTheBlockInAHandlerThatInterruptedMalloc`, `Mapping.AChildOfAParentWithManyThreads*`.
 - **Cost:** Two more system calls for each thread that such a child starts.

@@ -1,6 +1,6 @@
 # A forked child hung or crashed at its first use of the block
 
-- **Found by:** an independent tester of the library and the bindings.
+- **Found by:** an independent test of the library and the bindings.
 - **How it showed:** A child's first load or store
   1. hung if another thread of the parent had been in `dl_iterate_phdr` at the fork;
   2. died of `SIGSEGV` in a `SIGEV_THREAD` callback, or a handler with a full `sa_mask`;

@@ -1,6 +1,6 @@
 # A forked child died or hung if a signal handler used the block while the child mapped it
 
-- **Found by:** an independent tester of the clients and connectors.
+- **Found by:** an independent test of the clients and connectors.
 - **How it showed:** Children had a 1 kHz timer whose handler loaded a word. Of 1,000, about 940 died of `SIGSEGV` if the main code
   loaded the same word, about 11 if it loaded another, and 854 if it attached, mapped and detached. About one in 15 hung if it started threads.
 - **Cause:** In that order: the handler's fault made the interrupted one pass for a second fault at one address. `SIGSEGV` was blocked
@@ -18,5 +18,5 @@
   `Mapping.AHandlerMayUseTheBlockWhileAChildOfForkDetaches`,
   `Mapping.AChildOfForkMayFirstUseTheBlockInAHandlerWhileItStartsThreads`. Each failed without the fix.
 - **Cost:** In a child that has used the block, the handlers of the thread that calls `fdsm_map` wait until it returns. So they
-  cannot interrupt it if the node stalls; its timeout still ends it. Nor can `alarm`. An independent tester showed that, and it is
+  cannot interrupt it if the node stalls; its timeout still ends it. Nor can `alarm`. An independent test showed that, and it is
   `child-map-holds-signals`. The block is gone during those waits, so letting handlers in would bring the crash back.

@@ -1,11 +1,11 @@
 # A parent's sync does not answer for a child on another node
 
-- **Found by:** An independent tester of the core's locks and writes.
+- **Found by:** An independent test of the core's locks and writes.
 - **How it showed:** A forked child attached to another node of the machine, mapped the block and stored. Another process restored, and the parent's sync succeeded.
 - **Cause:** Only the child's node has an account of the stores, and the parent does not know which node that is.
 - **Still open:** `child-on-another-node`. 0.2.0 promised a sync only for a process's own stores. A child that uses its parent's pointers is on the parent's node, and is covered. So is the child's own sync.
 - **Tried, and taken back:** A child that mapped noted its node in memory shared with its forebears, until it detached. After another's restore, a forebear synced once through each noted node, and was fenced if that had restarted.
-  Workers exit without a detach, so the notes never ended. An independent tester of recent fixes showed that programs which had lost nothing hung or were killed, some with plain `multiprocessing`:
+  Workers exit without a detach, so the notes never ended. An independent test of recent fixes showed that programs which had lost nothing hung or were killed, some with plain `multiprocessing`:
   - A paused node through which a child had only read blocked the parent's writes and restores without bound.
   - Stores that the parent's own restore had given up fenced it at the next restore, since the child's node never heard whose the first was.
   - A parent that had synced and checkpointed its workers' stores was killed after a restart of the cluster and a restore, if it then mapped through another node.

@@ -1,6 +1,6 @@
 # A child outlived its parent's fencing, and read zero for an earlier store
 
-- **Found by:** an independent tester of the library.
+- **Found by:** an independent test of the library.
 - **How it showed:** A process stored 42 and forked. Its node was paused, the store was lost and the parent killed. The
   child then loaded 0, and its result was saved.
 - **Cause:** A child attaches at its first use of the block, and checked only that the cluster was the same.

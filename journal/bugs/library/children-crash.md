@@ -1,6 +1,6 @@
 # Forked children died of `SIGSEGV` on their parent's pointers
 
-- **Found by:** independent testers of the library and the bindings.
+- **Found by:** independent tests of the library and the bindings.
 - **How it showed:** A pool's worker crashed after it had closed a handle of its own. So did a child with all signals
   blocked, and one from `_Fork` or `syscall`.
 - **Cause:** A mapping of the child's own ended its inheritance for good. A blocked `SIGSEGV` never reaches the handler

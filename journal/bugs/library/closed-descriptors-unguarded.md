@@ -1,6 +1,6 @@
 # Closing the library's descriptors switched the guard off
 
-- **Found by:** an independent tester of the library.
+- **Found by:** an independent test of the library.
 - **How it showed:** A program called `closefrom(3)` and opened files. It was not killed, and later loaded a stale
   value.
 - **Cause:** The guard took a readable file with the number of its eventfd for the order to stop. Calls wrote the node's

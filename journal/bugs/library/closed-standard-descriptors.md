@@ -1,6 +1,6 @@
 # A program with its standard descriptors closed printed into the block
 
-- **Found by:** an independent tester of the library.
+- **Found by:** an independent test of the library.
 - **How it showed:** A program started with `>&- 2>&-` logged a line, and the text replaced the first bytes of the
   block. On a node without inotify it was saved.
 - **Cause:** The block's memory file arrived as descriptor 2. Any descriptor of the library, a node or a launcher could

@@ -1,6 +1,6 @@
 # After `fdsm_map`, `dlopen` ran constructors in the wrong order
 
-- **Found by:** an independent tester of the library and bindings.
+- **Found by:** an independent test of the library and bindings.
 - **How it showed:** A module needed `libcompute.so`, whose constructor used a value that its own dependency's
   constructor sets. It saw zero, and the job ended with status 0. Any name with "omp" in it would do.
 - **Cause:** As each object starts, the library looks for OpenMP runtimes. It opened the candidates with `RTLD_NOLOAD`, and

@@ -1,6 +1,6 @@
 # After `fdsm_map`, a module that uses another C++ library crashed
 
-- **Found by:** a developer, looking for other effects of the search for OpenMP runtimes.
+- **Found by:** looking for other effects of the search for OpenMP runtimes.
 - **How it showed:** Python loaded a module that was built with libc++, and an exception from `std::async` corrupted the heap.
 - **Cause:** `fdsm_map` makes the library global, and the loader does the same for all that it needs. So the module got some
   functions from libstdc++ and the rest from libc++.

@@ -7,5 +7,5 @@
   The kernel counts the byte until the node has read it or died, even after the link is shut down. Meanwhile the node's call finds no watched mapping, and fails.
 - **Test:** `HandlesOfANodeStoppedInAChange.*` stops the node at that system call with `ptrace`, and hangs every time without the fix. `FailedDetach.*` no longer makes a round trip to avoid that point.
 - **Cost:** Such a detach leaves one descriptor until the next map, which is refused if the program has closed it.
-- **Still open:** `detach-stopped-with-its-node`, from an independent tester of that fix. A detach with a timeout of 10 ms gives a paused node 0.2 s to answer, and 0.2 s more to give a link
+- **Still open:** `detach-stopped-with-its-node`, from an independent test of that fix. A detach with a timeout of 10 ms gives a paused node 0.2 s to answer, and 0.2 s more to give a link
   for the unsaved stores. The block is still mapped then, so the guard stops the process. Unmapping first would let another thread's sync pass over those stores. No fix was built.

@@ -1,6 +1,6 @@
 # After a call had failed, a sync confirmed stores that a restore had undone
 
-- **Found by:** An independent tester of the core, with a checker of recorded calls.
+- **Found by:** An independent test of the core, with a checker of recorded calls.
 - **How it showed:** A process stored, and then a write of many pages gave `FDSM_UNKNOWN`. Another process restored. The next `fdsm_sync` succeeded, and the store was gone.
 - **Cause:** The node closed its account of the stores as soon as one request succeeded, although the program's call could still fail. The same went for a put,
   for an answer that nobody waited for any longer, for the sync through the mapping's node before a call on another, and for the stores of a failed detach or of a child on another node.

@@ -1,6 +1,6 @@
 # File and socket calls on the block were cut into pieces where that mattered
 
-- **Found by:** independent testers of the library.
+- **Found by:** independent tests of the library.
 - **How it showed:** Records of 12 MB that four ranks appended were mixed. `recv` waited for more when exactly 4 MB had
   come. `send` with `MSG_ZEROCOPY` delivered wrong bytes.
 - **Cause:** Every call went through a buffer of 4 MB, with one system call a piece. The kernel still held that buffer

@@ -1,6 +1,6 @@
 # Fortified reads into the block failed
 
-- **Found by:** an independent tester of the library.
+- **Found by:** an independent test of the library.
 - **How it showed:** With `_FORTIFY_SOURCE`, an ordinary user's `read` gave `EFAULT`, and `fread` looked like the end of
   the file.
 - **Cause:** The compiler calls `__read_chk` and its kin, which the library did not stand in front of.

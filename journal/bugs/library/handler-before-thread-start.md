@@ -1,6 +1,6 @@
 # After a pause, a signal handler on a thread that was just starting loaded stale bytes
 
-- **Found by:** an independent tester of the clients and connectors.
+- **Found by:** an independent test of the clients and connectors.
 - **How it showed:** A program started short threads, and its `SIGALRM` handler loaded a word. It was paused with its node, and
   the word was rewritten. The handler loaded the old value in 9 of 15 pauses; with 0.2.0, in 8.
 - **Cause:** libc sets a new thread's mask before it calls the library's start function, which makes the thread's timer. Every

@@ -1,6 +1,6 @@
 # A sync on a second handle saved nothing, and a lock lost there fenced nothing
 
-- **Found by:** independent testers of the library and of clients' records.
+- **Found by:** independent tests of the library and of clients' records.
 - **How it showed:** A forked child stored through its parent's pointers, attached for itself and synced. One node's
   death then lost the store. With a lock on that handle, it ran on inside the next holder's section.
 - **Cause:** The node took each connection for a process, and the mapping was on another.

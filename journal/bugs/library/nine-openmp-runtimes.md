@@ -1,6 +1,6 @@
 # Nine OpenMP runtimes ended a process that used no OpenMP lock
 
-- **Found by:** an independent tester of the library and bindings.
+- **Found by:** an independent test of the library and bindings.
 - **How it showed:** Python loaded nine private copies of libgomp, as binary packages bring, and `fdsm_map` killed it.
 - **Cause:** The library has a set of entry points for each runtime, and had eight.
 - **Fix:** It has 128, for those that are loaded at one time. The loader itself refuses the twelfth copy of libgomp, for lack of

@@ -1,6 +1,6 @@
 # A node filled a process's next mapping
 
-- **Found by** an independent tester of pages.
+- **Found by** an independent test of pages.
 - **Showed as** stale loads, another cluster's bytes or a load that never ended, when a process mapped again soon after
   `fdsm_detach`. The library does that itself in a child of `fork`.
 - **Cause.** A userfaultfd acts on whatever its process has at an address, and every mapping is at the same address. The node used

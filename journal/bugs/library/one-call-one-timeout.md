@@ -1,6 +1,6 @@
 # Calls of many requests outlasted their timeouts, and lost interrupts
 
-**Found by** independent testers of the library and of histories.
+**Found by** independent tests of the library and of histories.
 
 **How it showed.** A put with a timeout of 1 s took 6 s, a reduction ran on after an interrupt, and a checkpoint beside a job took a third of a lease.
 

@@ -1,6 +1,6 @@
 # A parent's sync confirmed its child's stores after a restore had undone them
 
-**Found by** an independent tester of the fix in [sync-after-restore.md](sync-after-restore.md).
+**Found by** an independent test of the fix in [sync-after-restore.md](sync-after-restore.md).
 
 **How it showed.** A forked worker stored and ended. `fdsm dump --restore` ran, and the parent's `fdsm_sync` succeeded. The store was gone.
 

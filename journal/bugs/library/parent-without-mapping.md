@@ -1,6 +1,6 @@
 # A parent that did not map the block confirmed its child's lost store
 
-- **Found by:** An independent tester of the core.
+- **Found by:** An independent test of the core.
 - **How it showed:** The parent only attached. Its forked worker mapped, stored and exited, another process restored, and the parent's sync
   succeeded.
 - **Cause:** Only a process that maps had its stores saved by a sync, or an account of those that are unconfirmed.

@@ -1,6 +1,6 @@
 # A paused node made `fdsm_map` fail on its neighbours
 
-**Found by** an independent tester of load and the network.
+**Found by** an independent test of load and the network.
 
 **How it showed.** For an ordinary user, some time after nodes of one machine were paused, `fdsm_map` on the others gave "Too many references".
 

@@ -1,6 +1,6 @@
 # A copy between processes took a running copy of the cluster for the original
 
-- **Found by:** an independent tester of [the fix for one process's handles](../launching/write-goes-to-running-copy.md).
+- **Found by:** an independent test of [the fix for one process's handles](../launching/write-goes-to-running-copy.md).
 - **How it showed:** `process_vm_writev` to a process that mapped a running copy, with the same addresses in another network, stored to the caller's block.
   A forked child could map such a copy, and its parent's pointers then led there.
 - **Cause:** The nameplate that one process shows to another had only the cluster's name, which a copy shares.

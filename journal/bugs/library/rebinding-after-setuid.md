@@ -1,6 +1,6 @@
 # After `setuid`, a mutex in the block excluded nobody
 
-- **Found by:** an independent tester of the library.
+- **Found by:** an independent test of the library.
 - **How it showed:** A Python program dropped root and attached. Its sections overlapped with other programs', and
   `numpy.save` of a view failed.
 - **Cause:** Such a process may not open `/proc/self/mem`, through which the library rebinds libc's calls. Only the

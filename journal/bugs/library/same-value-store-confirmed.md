@@ -1,6 +1,6 @@
 # A sync confirmed an undone store of the value that was there
 
-- **Found by:** an independent tester of the core.
+- **Found by:** an independent test of the core.
 - **How it showed:** One process wrote 5 to a word and a second stored 5 there. The first restored, the second's sync succeeded, and the word was 0.
 - **Cause:** A page whose bytes have not changed is not saved, and so was not noted as having unconfirmed stores.
 - **Fix:** Every page that the process could have stored to is noted, under the version that has those bytes. If the checkpoint has that version, the restore

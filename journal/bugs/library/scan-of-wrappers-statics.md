@@ -1,6 +1,6 @@
 # The scan of a wrapper's static data crashed on a guard page, and read untouched arrays
 
-- **Found by** an independent tester of recent fixes.
+- **Found by** an independent test of recent fixes.
 - **Showed as** `SIGSEGV` when a program with clang's AddressSanitizer, or its own `write`, loaded the library and had a
   static stack with a guard page. With 16 GB of untouched static arrays, loading and mapping took 9 s.
 - **Cause.** The fix in [wrapper-of-libc-bypasses-library.md](wrapper-of-libc-bypasses-library.md) loaded every word of

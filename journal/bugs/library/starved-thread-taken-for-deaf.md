@@ -1,6 +1,6 @@
 # The guard took a starved thread for one that blocks its signal
 
-- **Found by:** independent testers of load and of the library.
+- **Found by:** independent tests of load and of the library.
 - **How it showed:** On a crowded core a rank was killed with no fault. A healthy program's `usleep` failed with
   `EINTR`.
 - **Cause:** A thread counted as deaf if the signal was blocked and pending at one look. That also holds inside

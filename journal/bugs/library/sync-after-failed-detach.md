@@ -1,6 +1,6 @@
 # A sync after a failed detach confirmed the mapping's unsaved stores
 
-- **Found by:** An independent tester of the core's locks and writes.
+- **Found by:** An independent test of the core's locks and writes.
 - **How it showed:** A mapping's detach timed out. A sync or an unlock on a handle on another node succeeded at once, the first node was killed, and up to 1,968 of 2,048 stores were gone. A restore in between went unnoticed too.
 - **Cause:** The library forgot the mapping's node whatever the save gave, and that node dropped its account of the stores with the process's last link.
 - **Fix:** A failed detach leaves a `LeftStores`, with a new link to that node, which inherits the account. The next confirming call on any handle of the cluster, also a later one, syncs through it. If the node has died or lost stores, or a restore has undone them, the handles are fenced, once. If the node was too stalled to give a link, one is opened at that call, and any restore since the block was mapped counts as a loss.
@@ -10,7 +10,7 @@
 
 ## It fenced processes that had lost nothing
 
-- **Found by:** An independent tester of recent fixes.
+- **Found by:** An independent test of recent fixes.
 - **How it showed:** A program mapped, restored, stored and synced, and its detach timed out on a stalled node. Its next sync killed it. After `setuid`, a second handle on the same node was fenced.
 - **Cause:** With no new link, the process's own restore counted as a loss, and so did a socket that it could not open.
 - **Fix:** Each restore of its own excuses one more restore number. Taking the last number could excuse another's restore that is under way. A handle on the mapping's node saves through its own link.

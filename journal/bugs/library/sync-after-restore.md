@@ -11,7 +11,7 @@ A call that would confirm them first needs a lease on those shards, whose view s
 The era was weighed as the source and dropped: it does not tell a first restore, which keeps the stores, and a node that is cut off has an old one.
 To spare a reader or an idle writer on the same node, a process's first store comes to the node as a fault, and so does its first after a sync.
 
-An independent tester of this fix found two gaps: stores that were saved along with another's write to their page went unnoted, and a process whose stores a checkpoint had taken in was still charged with its neighbour's. Both are closed.
+An independent test of this fix found two gaps: stores that were saved along with another's write to their page went unnoted, and a process whose stores a checkpoint had taken in was still charged with its neighbour's. Both are closed.
 A process that has stored since its last sync or the last checkpoint can still be charged with a neighbour's stores to a page that it has used ([fenced-for-neighbours-store.md](fenced-for-neighbours-store.md)).
 For a forked child's stores, see [parent-confirms-undone-store.md](parent-confirms-undone-store.md).
 

@@ -1,6 +1,6 @@
 # Calls through another wrapper of libc went past the library
 
-- **Found by** an independent tester of the library.
+- **Found by** an independent test of the library.
 - **Showed as** `EFAULT` from `fwrite`, in a driver with AddressSanitizer whose model is a shared library. For root, a `pread` with
   `O_DIRECT` or a `process_vm_writev` into the block succeeded, and stores were lost.
 - **Cause.** The library came after libc, so the wrapper had got libc's addresses from `dlsym`. Only relocations were rebound.

@@ -1,6 +1,6 @@
 # A reset took locks from live holders on busy nodes
 
-**Found by** an independent tester of keepers and disks.
+**Found by** an independent test of keepers and disks.
 
 **How it showed.** A keeper of a full 24G block came back. Five of forty locks, held on other nodes, went to waiters with
 `FDSM_HOLDER_DIED`, and their holders were fenced.

@@ -1,6 +1,6 @@
 # A checkpoint was taken inside another thread's lock section
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** A worker thread took a lock while its rank waited in `fdsm_checkpoint`. After a restart the section was half done, and the lock said nothing.
 

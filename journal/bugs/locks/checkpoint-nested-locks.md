@@ -1,6 +1,6 @@
 # A checkpoint deadlocked with threads that nest two locks
 
-**Found by** an independent tester of the fixes to checkpoints.
+**Found by** an independent test of the fixes to checkpoints.
 
 **How it showed.** The job hung with one rank in `fdsm_lock` and the other in `fdsm_checkpoint`.
 

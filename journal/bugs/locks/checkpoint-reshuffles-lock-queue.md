@@ -1,6 +1,6 @@
 # Each checkpoint reshuffled a lock's queue
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** Among five workers, a waiter was passed by up to 20 sections.
 

@@ -1,6 +1,6 @@
 # A cluster that had been stopped never served again
 
-**Found by** an independent tester of keepers and disks.
+**Found by** an independent test of keepers and disks.
 
 **How it showed.** A program rewrote 4 MB of sparse state 1,600 times, between appends. After `cluster down` and `cluster up`,
 the logs said "a batch is too large to send" for ever, and nodes grew to 4 GB.

@@ -1,6 +1,6 @@
 # A lock that nobody got held up the job's checkpoints
 
-- **Found by:** An independent tester of the fixes to checkpoints.
+- **Found by:** An independent test of the fixes to checkpoints.
 - **How it showed:** A rank's `fdsm_lock` on a shard with three keepers down gave `FDSM_UNAVAILABLE`, and the next checkpoint waited for
   that shard.
 - **Cause:** A checkpoint waits until no lock table names its ranks, and counted a request that was being taken back.

@@ -1,6 +1,6 @@
 # A former lock holder's write landed inside a later holder's section
 
-- **Found by:** an independent tester of the core's locks and writes.
+- **Found by:** an independent test of the core's locks and writes.
 - **How it showed:** A holder wrote 2 over 1, and a hung disk held up the save. A split cost it the lock. The next holder got
   `FDSM_HOLDER_DIED`, and the one after it `FDSM_OK`. That one read 1, and still inside, once the disk worked again, 2.
 - **Cause:** A write is judged when it is applied, and its save then takes any time. Other nodes' copies were removed first, but the
@@ -23,7 +23,7 @@
 
 ## Two bugs that the fix caused
 
-An independent tester of the fix found both on real processes.
+An independent test of the fix found both on real processes.
 
 **A holder's write made a page losable (fixed).** With `--lending`, one rank stored to a page, and another on the same node added to it under a lock.
 After 4 of 6 kills of that node the page was refused as lost, although no other node had used it. The save of the stores that comes before the write

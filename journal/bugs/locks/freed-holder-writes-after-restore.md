@@ -1,6 +1,6 @@
 # A holder whose lock a restore had freed went on writing
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** With the link to the lock's steward cut, a holder had some 90 writes acknowledged in the restored block, inside the next holder's section.
 

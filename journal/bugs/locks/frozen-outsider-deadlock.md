@@ -1,6 +1,6 @@
 # A job's checkpoint deadlocked with an outsider's section
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** An outsider's write waited for the checkpoint, that for a rank's section on another node, and that for the outsider's lock.
 
@@ -12,4 +12,4 @@
 
 **Cost.** One more meeting in each checkpoint of such a job.
 
-A second tester showed the same deadlock for a nested lock on the outsider's second handle. A section is now the process's there too (`AnOutsidersSectionGetsANestedLockOnAnotherHandle`).
+A second test showed the same deadlock for a nested lock on the outsider's second handle. A section is now the process's there too (`AnOutsidersSectionGetsANestedLockOnAnotherHandle`).

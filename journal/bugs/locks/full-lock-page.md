@@ -1,6 +1,6 @@
 # A full lock page refused free locks, and blamed innocent ones
 
-**Found by** an independent tester of the programs' calls. The second half was a known limit.
+**Found by** an independent test of the programs' calls. The second half was a known limit.
 
 **How it showed.** A program that held 170 locks of one lock page waited for ever for another. And past 170 dead holders there, locks
 whose holders had not died gave `FDSM_HOLDER_DIED`.

@@ -1,6 +1,6 @@
 # Readers saw a half-restored block, for ever if the restore's node died
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** After a restore outside a job whose node was killed, reads gave 101 words restored and 27 not. A lock section then read an undone value, and wrote it into the restored block.
 

@@ -1,6 +1,6 @@
 # After an accepted loss, a dead holder's lock looked free
 
-**Found by** an independent tester of clients' histories.
+**Found by** an independent test of clients' histories.
 
 **How it showed.** A rank held a lock and had made one of two writes when the machine stopped. After `--accept-loss`, the next holder got `FDSM_OK`.
 

@@ -1,6 +1,6 @@
 # A job that never restores was resumed on its own half-done work
 
-Found by an independent tester of the job record. After `fdsm load`, a job that never calls `fdsm_restore` was killed. The same command
+Found by an independent test of the job record. After `fdsm load`, a job that never calls `fdsm_restore` was killed. The same command
 then said that it resumed from the checkpoint, put nothing back, and ended with status 0 and wrong numbers.
 
 Cause: a job's first change was recorded only while there was no checkpoint, and every load makes one.

@@ -1,6 +1,6 @@
 # A lock that was lost on one node did not fence the process's handle on another
 
-- **Found by:** an independent tester of the library and the bindings.
+- **Found by:** an independent test of the library and the bindings.
 - **How it showed:** A process with no mapping locked through node 0, which was paused until the lock had passed on. Its
   write through node 1 was then accepted, inside the next holder's section.
 - **Cause:** A node ties together only its own handles, and the library tied those of different nodes only to a mapping.

@@ -1,6 +1,6 @@
 # Under a lock, a write on another node's handle never returned
 
-- **Found by:** an independent tester of the library and bindings.
+- **Found by:** an independent test of the library and bindings.
 - **How it showed:** A process locked through one node and wrote through another. With no free descriptor, or after the
   cluster's folder was renamed, the write hung with the lock held. After `setuid` it was refused.
 - **Cause:** The write must go through the lock's node, and the handle tried for ever to open a link to it.

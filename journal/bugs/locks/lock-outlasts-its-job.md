@@ -1,6 +1,6 @@
 # A restore hid a cut section whose lock had been granted while a job had the block
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** An outsider got a lock while a job ran, and wrote under it after the job. Or a rank died in a section, and `--accept-loss` kept the block.
 After a checkpoint and a restore, the lock gave `FDSM_OK` over half a section.

@@ -1,6 +1,6 @@
 # Long sections delay a checkpoint by three times their length (open)
 
-- **Found by:** An independent tester of the fixes to checkpoints.
+- **Found by:** An independent test of the fixes to checkpoints.
 - **How it showed:** Each rank's worker did sections of 3 s under a lock of its own, and a checkpoint took 9.8 s.
 - **Cause:** New sections are let in by turns, in case one that is under way waits for them. The turns start at half a lease.
 - **Fix:** None was tried.

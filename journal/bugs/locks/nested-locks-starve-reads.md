@@ -1,6 +1,6 @@
 # Threads that waited for a second lock took the slots of reads
 
-- **Found by:** an independent tester of the library.
+- **Found by:** an independent test of the library.
 - **How it showed:** A thousand threads each held a lock and waited for a common one, whose holder's `fdsm_read` never
   returned.
 - **Cause:** A thread's second lock used the pool of slots that reads use.

@@ -1,6 +1,6 @@
 # OpenMP's locks in the block excluded nobody, or hung
 
-- **Found by:** independent testers of the library.
+- **Found by:** independent tests of the library.
 - **How it showed:** With LLVM's runtime, four ranks counted to 100 instead of 400. With GCC's, loaded after `fdsm_map`,
   they hung.
 - **Cause:** LLVM's lock is an index into a table of the process. The library diverted only `omp_set_lock`, to the

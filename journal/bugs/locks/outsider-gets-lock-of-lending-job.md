@@ -1,6 +1,6 @@
 # An outsider got a lock of a job that lends
 
-**Found by** an independent tester of checkpoints and restores.
+**Found by** an independent test of checkpoints and restores.
 
 **How it showed.** A process waited for a lock while a job with `--lending` made its first restore. The restore freed the lock and gave it to the waiter,
 although outsiders' locks are `FDSM_INVALID` in such a job. The ranks waited for as long as it kept it.

@@ -1,6 +1,6 @@
 # A returning restore made the library forget a lock that had been granted after it
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** One thread was slow to return from `fdsm_restore`, and another got a lock through a second node. When that node died, the process went on storing beside the next holder.
 

@@ -1,6 +1,6 @@
 # A restore brought back half of a lock section, and freed its lock with no word
 
-**Found by** the project's own review, and in its general form by an independent tester of the core.
+**Found by** the project's own review, and in its general form by an independent test of the core.
 
 **How it showed.** A process was inside a section, or had died there, when another took a checkpoint. After a restore the next holder got `FDSM_OK` and half of the section.
 

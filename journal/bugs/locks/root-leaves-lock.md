@@ -1,6 +1,6 @@
 # Root's refused `cluster retire` locked the owner out
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** It left a `cluster.lock` that belonged to root, so the owner could no longer add, retire or forget.
 

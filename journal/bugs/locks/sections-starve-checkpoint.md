@@ -1,6 +1,6 @@
 # Overlapping sections starved a checkpoint
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** With eight workers that each took their own lock in a loop, a checkpoint had not ended after 20 s.
 

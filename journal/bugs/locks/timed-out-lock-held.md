@@ -1,6 +1,6 @@
 # A lock that had timed out was still held at the next checkpoint
 
-- **Found by:** an independent tester of clients' records.
+- **Found by:** an independent test of clients' records.
 - **How it showed:** After `FDSM_UNKNOWN` from `fdsm_lock` on a paused node, `fdsm_checkpoint` was refused: "this
   process holds a lock".
 - **Cause:** The node gave the unwanted lock back a turn later, after it had judged the next call.

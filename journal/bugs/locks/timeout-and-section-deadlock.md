@@ -1,6 +1,6 @@
 # A checkpoint that timed out deadlocked with another thread's section
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** The section's next store waited for the checkpoint, that for the section, and each repeat of the call was refused.
 

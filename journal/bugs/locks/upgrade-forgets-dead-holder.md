@@ -1,6 +1,6 @@
 # After an upgrade, the first restore forgot a holder that had died under 0.2.0
 
-**Found by** an independent tester of upgrades.
+**Found by** an independent test of upgrades.
 
 **How it showed.** Under 0.2.0 a process died in a lock section. After the upgrade came a checkpoint and a restore, or a first restore. The next `fdsm_lock` gave `FDSM_OK`, with half of the section in the block.
 

@@ -1,6 +1,6 @@
 # The ocean accepted a NetCDF file that was cut short by a little
 
-**Found by** an independent tester of the bindings.
+**Found by** an independent test of the bindings.
 
 **How it showed.** With 200 bytes missing from the relief, the run ended with status 0 and another digest.
 

@@ -1,6 +1,6 @@
 # A program's large allocation got its node fenced
 
-- **Found by** an independent tester of pages.
+- **Found by** an independent test of pages.
 - **Showed as** programs killed, and the stores of one that had exited with 0 lost, while another populated 6 GB of private
   memory.
 - **Cause.** Protecting a page takes the lock on the program's address space, which the allocation kept for seconds. The deputy

@@ -1,6 +1,6 @@
 # A node that was restarted at once kept everybody waiting for its last start
 
-**Found by** an independent tester of keepers and disks.
+**Found by** an independent test of keepers and disks.
 
 **How it showed.** A node with a large log was killed, and started again within the lease. Writes on other nodes waited 6.5 s
 at 24G and 12.4 s at 64G, against 1.3 s if it stayed dead.

@@ -1,6 +1,6 @@
 # A cluster that had lost nothing was called lost
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** Five neighbours were forgotten one by one, with the cluster healthy after each. After a restart `status` said "lost for good", `dump --salvage`
 wrote 0xff over good data, and `run` refused the job.

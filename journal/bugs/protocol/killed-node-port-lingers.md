@@ -1,6 +1,6 @@
 # A node that was started right after a kill found its own port taken
 
-**Found by** a developer, while restarting a full 64G block.
+**Found by** restarting a full 64G block.
 
 **How it showed.** `fdsm cluster up`, 0.2 s after `kill -9`, failed with "the port is taken by another process".
 

@@ -1,6 +1,6 @@
 # A large split with one bridge ends healthy writers when processors are short (open)
 
-- **Found by:** An independent tester of the fixes to relays.
+- **Found by:** An independent test of the fixes to relays.
 - **How it showed:** With 132 hosts on four cores, and all links cut between a group of 45 to 65 and the rest but through one host, writers
   died in 19 of 24 rounds. With 0.2.0 they did in 2 of 15, and on eight cores in 0 of 5.
 - **One cause:** After the scouting of [distant-relay](distant-relay.md), a node tried four of the hosts in reach for each lost peer at each step, and
@@ -64,7 +64,7 @@ it do not get: their deputies are out of reach, so they count as gone. So all wo
 
 **Cost.** Packet loss may be noticed a tick or two later, and rarely a lease later.
 
-**Taken back.** The measured builds also left out the first dial to a peer whose deputy had answered before. An independent tester then blocked UDP in a running cluster and gave one host a wrong MTU.
+**Taken back.** The measured builds also left out the first dial to a peer whose deputy had answered before. An independent test then blocked UDP in a running cluster and gave one host a wrong MTU.
 Its stall outlasted the lease, and its writer was fenced in 8 of 14 runs, against none before. Dials are dear only where many nodes share few cores, so that dial is made again.
 
 **Still open,** with no test: it takes real nodes that are short of processors.

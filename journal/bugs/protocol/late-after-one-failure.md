@@ -1,6 +1,6 @@
 # Requests that were late after one failure
 
-**Found by** the simulator's seeds with `--hosts 48 --weather one-failure --load clients`, and by testers on real processes.
+**Found by** the simulator's seeds with `--hosts 48 --weather one-failure --load clients`, and by tests on real processes.
 
 | case | cause | now |
 | --- | --- | --- |

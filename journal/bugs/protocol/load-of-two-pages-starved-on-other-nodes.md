@@ -1,6 +1,6 @@
 # A load or store that needs two pages starved behind other nodes' writes
 
-- **Found by:** an independent tester of [the fix for writes on the same node](load-of-two-pages-starved.md). 0.2.0 has it too.
+- **Found by:** an independent test of [the fix for writes on the same node](load-of-two-pages-starved.md). 0.2.0 has it too.
 - **How it showed:** Two processes each wrote a page in a loop, with or without locks, and syncs took 10 ms or more. A load of 8 bytes
   across both pages, on a third node, waited until they stopped. So did a store.
 - **Cause:** A node kept the lower page beyond 20 ms only if it had itself hidden a page for a save. And it kept a writable one that long
@@ -15,11 +15,11 @@
   the lower page took a third as many writes as the higher, and the slowest took 0.6 s.
 - **Still open:** The hold is bounded, so the instruction can starve where the higher page takes longer than that to come.
   `KnownWaits.WritesOnVerySlowDisksStarveNoLoadOfTwoPages` shows it, with syncs of nearly a lease; at 0.7 of one the load still ended. A much longer hold would have healthy readers evicted.
-- **A queue is enough:** An independent tester of this fix measured these on real processes. The first starved before the fix too.
+- **A queue is enough:** An independent test of this fix measured these on real processes. The first starved before the fix too.
   - 12 nodes, one writer of the lower page, seven storers of the higher: with syncs of 30 ms, one load waited for the whole run of 8.5 s. With 60 ms it waited 9.3 s, and with 10 ms 0.87 s.
   - 36 nodes, 32 that store across both pages, three writers of the higher and one of the lower, syncs of 30 ms: 12.9 s, against 16.6 s before.
   - 20 that store across both pages, syncs of 5 ms: 3.5 s, against 7.2 s before.
 
   The likely causes are the bound on the hold, and that `patient_until_` lasts a lease, which is less than a round of the lower page's queue. No fix was built, and no test has such a queue.
-- **Cost of 7b934e1, by that tester:** A bystander's longest wait on the lower page grew by up to four times, from 0.38 to 1.56 s. The longest of all was 1.97 s, against 1.38 s.
+- **Cost of 7b934e1, by that test:** A bystander's longest wait on the lower page grew by up to four times, from 0.38 to 1.56 s. The longest of all was 1.97 s, against 1.38 s.
   Loops that only alternate between two pages count as `circling_` too: in 2 of 7 such setups a bystander's writes fell, from 67 to 11 and from 129 to 11.

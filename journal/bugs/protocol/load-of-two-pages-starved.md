@@ -1,6 +1,6 @@
 # A load or store that needs two pages starved behind lock holders' writes
 
-- **Found by:** an independent tester of [the fix that hides a page while a holder's write is saved](../locks/former-holders-write-lands-late.md).
+- **Found by:** an independent test of [the fix that hides a page while a holder's write is saved](../locks/former-holders-write-lands-late.md).
 - **How it showed:** Two holders each wrote a page in a loop, with syncs of 30 ms. A load of 8 bytes across both waited until they stopped.
   So did a store, and so did the load if one of the holders was on another node.
 - **Cause:** Such a page shows only for a moment between two saves. `Frames::held` kept the lower page for the waiting instruction, but for at most 20 ms,

@@ -1,6 +1,6 @@
 # One host that lost most of its packets delayed healthy hosts, again and again
 
-**Found by** an independent tester of load and the network.
+**Found by** an independent test of load and the network.
 
 **How it showed.** One host of six dropped 60% of its incoming packets. Calls on the other five waited 4 to 8 s, many times over. Cutting the host off cost 1.4 s, once.
 
@@ -19,7 +19,7 @@ before: peers treat it as a node that does not hear them.
 | It goes on with calls that take no pages | Not built. It would still be a tenant, whom each recall waits for |
 
 **Test.** `PacketLoss.*`, and a lossy host among the simulator's faults. The earlier story of a host that hears in bursts now also loses datagrams, as such a host does.
-With the tester's script, at 50, 60 and 70%, the longest wait fell from between 3.6 and 5.8 s to under 1.8 s.
+With the test's script, at 50, 60 and 70%, the longest wait fell from between 3.6 and 5.8 s to under 1.8 s.
 
 **Cost.** That host's own programs wait until it is mended, where they used to crawl, and it is replaced as a keeper. While a peer is late, a node sends about 120
 datagrams in each lease. If all hosts begin to lose many packets at once, some may stand aside until they hear that they are not alone.

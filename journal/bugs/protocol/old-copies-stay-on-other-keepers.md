@@ -1,6 +1,6 @@
 # Keepers held up to ten copies of the block
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** A 48 MiB block that was rewritten and checkpointed twelve times took 466 MiB at rest. The manual sizes disks for 288.
 

@@ -1,6 +1,6 @@
 # One folder from a backup revived keepers that were replaced long ago
 
-**Found by** an independent tester of the keepers.
+**Found by** an independent test of the keepers.
 
 **How it showed.** Two former keepers had been replaced while away, and two had new disks. After a power cut the fifth's folder was put back, and those five
 booted first. They served overwritten values, and acknowledged writes that then vanished.

@@ -1,6 +1,6 @@
 # One reboot crowded the keepers for good
 
-**Found by** an independent tester of the keepers, and one of the launcher.
+**Found by** an independent test of the keepers, and one of the launcher.
 
 **How it showed.** Five hosts of two slots. One was down for 15 s and came back. `status` said healthy, and two other hosts then took half of the block with them.
 A move from six hosts to five, and hosts that were added to a cluster of two, did the same.

@@ -6,7 +6,7 @@
 - **Cause:** 0.2.0 noted no such writes, and its record was read as that of a job which still holds the block.
 - **Fix:** Its record does show that a job that lent was given up: nothing else settles the last attempt of an unfinished one. Such a block is
   taken for written, so the command needs `--resume`.
-- **A bug of that fix:** At first any earlier attempt that had lent counted. An independent tester showed that a later one with `--no-lending` was then
+- **A bug of that fix:** At first any earlier attempt that had lent counted. An independent test showed that a later one with `--no-lending` was then
   taken for given up, so that others could checkpoint its half-done step. `SecondFormat.*` shows it.
 - **What is left:** A job whose last attempt did not lend, or was not given up, has the same record whether or not others wrote. To refuse them all would
   refuse every resumption after an upgrade.

@@ -1,6 +1,6 @@
 # A wait that was repeated after a short timeout never ended
 
-- **Found by** independent testers of the library and of the bindings.
+- **Found by** independent tests of the library and of the bindings.
 - **Showed as** `fdsm_tile_refresh` timing out for ever, with timeouts up to 50 ms, although the neighbours' cells were there.
 - **Cause.** The node holds a ready answer back while the next round's pages are due. A timeout threw the answer away, and the
   repeat counted as a new round, with new patience.

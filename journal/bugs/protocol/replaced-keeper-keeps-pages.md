@@ -1,6 +1,6 @@
 # A keeper that was replaced while away kept its pages for ever
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** After the block was erased, five nodes held 4 MiB each, and one that had been away for 15 s held 67 MiB.
 

@@ -1,6 +1,6 @@
 # A keeper's return to a full block stalled the healthy nodes
 
-**Found by** an independent tester of keepers and disks.
+**Found by** an independent test of keepers and disks.
 
 **How it showed.** A killed node came back to five with 16G to 64G written. Writes on the others waited 3 to 5 s.
 

@@ -1,6 +1,6 @@
 # A saved page turned to zeros after a reset
 
-- **Found by** an independent tester of pages and checkpoints.
+- **Found by** an independent test of pages and checkpoints.
 - **Showed as** 511 words of a page reading zero for everybody, and being saved so, after a store to its other word. It took a
   reset (a restore, a failure or a new seat) and a contended page or lock, but no fault.
 - **Cause.** Told that some page is about to come, `SharedPages::expect_page` fills the place of every absent page that a thread

@@ -1,6 +1,6 @@
 # A saved store on a shard that was down held up its process's writes and syncs
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **How it showed.** A store was saved because another node read it. Three of its keepers then stopped or lost their disks, and the process's writes to healthy pages and its syncs only timed out.
 

@@ -1,6 +1,6 @@
 # Its own saves got a program killed on a slow link
 
-**Found by** an independent tester of load and the network.
+**Found by** an independent test of load and the network.
 
 **How it showed.** On a host with 10 Mbit/s, a program that stored 10 MB and synced was fenced within seconds.
 

@@ -1,6 +1,6 @@
 # `fdsm cluster up` failed on a full block that was starting well
 
-**Found by** a developer, while restarting a full 64G block. A tester had seen it with a log full of erased versions.
+**Found by** restarting a full 64G block. A test had seen it with a log full of erased versions.
 
 **How it showed.** The command ended with "the node at ... does not answer", and the cluster served a little later.
 

@@ -1,6 +1,6 @@
 # A rank loaded an earlier step after a wait
 
-- **Found by** an independent tester of pages.
+- **Found by** an independent test of pages.
 - **Showed as** a stale load, or a node that died of SIGBUS, when a prefetch or another thread's load came just before
   `fdsm_wait_at_least`. No fault was needed.
 - **Cause.** Finishing a wait ran the exchange amid a batch of page steps. It could give up a copy that was still waiting to be

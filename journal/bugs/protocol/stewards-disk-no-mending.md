@@ -1,6 +1,6 @@
 # Nobody made the third copies again when a steward's disk failed
 
-**Found by** an independent tester of keepers and disks.
+**Found by** an independent test of keepers and disks.
 
 **How it showed.** On five nodes, one disk refused writes while its node lived. 18 s later, 52 of 256 pages still had two copies.
 

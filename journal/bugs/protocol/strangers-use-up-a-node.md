@@ -1,6 +1,6 @@
 # Callers without the key used up the memory and descriptors of a node
 
-**Found by** an independent tester of load and the network.
+**Found by** an independent test of load and the network.
 
 **How it showed.** Half-finished handshakes raised a node from 4 MB to 165 MB. Under `ulimit -n 1024` they took every descriptor, and programs could not attach.
 

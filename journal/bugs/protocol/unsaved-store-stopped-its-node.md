@@ -1,6 +1,6 @@
 # An unsaved store on an unreachable shard stopped every mapping process of its node
 
-**Found by** a review of the promises, and shown on real processes by an independent tester of load and the network.
+**Found by** a review of the promises, and shown on real processes by an independent test of load and the network.
 
 **How it showed.** One program stored to a page, and three of that shard's keepers were paused. Another program of the node then waited
 without end for a page whose five keepers were healthy. Its syncs and writes waited too.
@@ -20,11 +20,11 @@ If it is lost, all mapping processes of the node are fenced, as before.
 
 **Cost.** Eight bytes for each mapped page.
 
-**Taken back.** At first the others' syncs passed over those pages too. An independent tester then had a parent's sync and detach succeed while its forked worker's stores were being lost.
+**Taken back.** At first the others' syncs passed over those pages too. An independent test then had a parent's sync and detach succeed while its forked worker's stores were being lost.
 The node does not know who is whose child, so all syncs wait again (`StrandedStore.NoSyncPassesOver*`). What is left is `unsaved-store-holds-syncs`.
 
 **A second attempt** let a sync wait only for stores of its own process, its forked descendants and its rank, which the node [knows](../library/parent-confirms-undone-store.md).
-An independent tester then had a sync confirm stores that the process, or its worker, had made on the other side of an `exec`, which wipes that knowledge.
+An independent test then had a sync confirm stores that the process, or its worker, had made on the other side of an `exec`, which wipes that knowledge.
 It was taken back too. A fix needs a name for a process and its forebears that the kernel keeps.
 
 **Weighed and not built:** a process's id, its parent's id and its start time all outlast an `exec`. But an orphan's parent is gone from the kernel too, and it then looks like any child of `init`.

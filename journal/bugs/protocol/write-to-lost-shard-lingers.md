@@ -1,6 +1,6 @@
 # A write that was under way when its shard was lost never ended
 
-- **Found by:** An independent tester of the core.
+- **Found by:** An independent test of the core.
 - **How it showed:** The call failed with the cause, but its process could not unlock, its locks did not pass on after its exit, and `fdsm
   dump --salvage --restore` hung.
 - **Cause:** The node kept the write for sending again. Unlocks and flushes wait for such writes.

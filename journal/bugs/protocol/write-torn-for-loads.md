@@ -1,6 +1,6 @@
 # Loads saw half of a write
 
-- **Found by** an independent tester of the library.
+- **Found by** an independent test of the library.
 - **Showed as** a new first word and an old last word, loaded on the node where a one-page `fdsm_write` was applied.
 - **Cause.** `SharedPages::update` rewrote the page word by word while it stayed mapped. Only explicit reads have the sequence
   number.

@@ -1,6 +1,6 @@
 # With every disk full, `status` named nobody
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** On one machine with a full disk, `status` said "unavailable in part", with no node and no cause.
 

@@ -1,6 +1,6 @@
 # One bad sector cost a stopped node its whole log
 
-**Found by** an independent tester of keepers and disks.
+**Found by** an independent test of keepers and disks.
 
 **How it showed.** One sector of each of three stopped nodes' logs was overwritten. All three set their logs aside, and no shard served again.
 

@@ -1,6 +1,6 @@
 # A keeper waited for room while its log held free segments
 
-**Found by** an independent tester of [the fix that has commits wait for the outline](outline-gap-costs-whole-log.md), which caused it.
+**Found by** an independent test of [the fix that has commits wait for the outline](outline-gap-costs-whole-log.md), which caused it.
 
 **How it showed.** After a burst of overwrites, another file filled the disks of five nodes. Some 30 small writes later, three keepers said "cannot write outline: No space left",
 and writes timed out until an operator made room. Each log held about 10 MB of free segments.

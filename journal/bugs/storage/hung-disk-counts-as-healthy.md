@@ -1,6 +1,6 @@
 # A disk that had stopped answering counted as healthy
 
-**Found by** an independent tester of keepers and disks.
+**Found by** an independent test of keepers and disks.
 
 **How it showed.** 30 s after one disk of eight hung, `fdsm status` said healthy. Two more hosts then took 96 of 256 acknowledged writes with them.
 

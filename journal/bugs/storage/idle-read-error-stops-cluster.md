@@ -1,6 +1,6 @@
 # Passing read errors stopped an idle cluster for good
 
-**Found by** an independent tester of the fixes to disks.
+**Found by** an independent test of the fixes to disks.
 
 **How it showed.** After 7 s of `EIO`, every keeper stayed failed until it was restarted.
 

@@ -1,6 +1,6 @@
 # One lost disk write made a read return another page's bytes
 
-**Found by** an independent tester of keepers and disks.
+**Found by** an independent test of keepers and disks.
 
 **How it showed.** 8 KB of a running node's log were put back to what they held before a write. `fdsm_read` succeeded, with an old
 version of a different page.

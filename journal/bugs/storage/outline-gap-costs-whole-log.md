@@ -1,6 +1,6 @@
 # Wide damage cost the whole log where the outline had a gap
 
-**Found by** an independent tester of [the fix for wide damage](wide-damage-costs-whole-log.md).
+**Found by** an independent test of [the fix for wide damage](wide-damage-costs-whole-log.md).
 
 **How it showed.** The disk of five nodes was full for 6 s under small writes. The cluster became healthy again and was stopped. Each log then lost 32 KiB of every MiB. All five were set aside, and no shard served.
 If the disk had never been full, nothing was lost.
@@ -33,7 +33,7 @@ In two, `write-saturated` made 12,900 and 16,700 against 16,100 and 16,000. On a
 
 ## A stop during the wait for room
 
-**Found by** an independent tester of the fix above.
+**Found by** an independent test of the fix above.
 
 **How it showed.** A node got SIGTERM while it waited for room in the outline. 64 KB at its log's end were then damaged, and the start set the log aside: it "has lost frame 219, which was synced".
 

@@ -1,6 +1,6 @@
 # A passing fault on all three copies erased a page
 
-**Found by** an independent tester of the fixes to disks.
+**Found by** an independent test of the fixes to disks.
 
 **How it showed.** All three copies of a page read back wrong for a while. When they read right again they had been erased, and `status` never named the page.
 

@@ -1,6 +1,6 @@
 # Three bad bits lost the whole block at the next restart
 
-**Found by** an independent tester of keepers and disks.
+**Found by** an independent test of keepers and disks.
 
 **How it showed.** Three disks each got one flipped bit, at different times, in overwritten versions. The cluster was healthy after each.
 After `cluster down` and `cluster up`, three nodes set their logs aside, and no shard served again.

@@ -1,6 +1,6 @@
 # After a scrub and a restart, an acknowledged write read as zeros
 
-**Found by** an independent tester of the fixes to disks.
+**Found by** an independent test of the fixes to disks.
 
 **How it showed.** Two holders of a page lost their disks. The third had found a bad sector in it while no reset could run, and was restarted.
 

@@ -1,6 +1,6 @@
 # A start on a full disk left a gap in the outline
 
-**Found by** an independent tester of [the outline's wait for room](outline-gap-costs-whole-log.md). A reader of the code found the discarded slot and the failed sync.
+**Found by** an independent test of [the outline's wait for room](outline-gap-costs-whole-log.md). A reader of the code found the discarded slot and the failed sync.
 
 **How it showed.** A node was stopped while it waited for room, and started on a disk that was still full. Wide damage to its last frames then set its whole log aside.
 

@@ -1,6 +1,6 @@
 # One stuck write made healthy shards keep every version
 
-**Found by** an independent tester of keepers and disks.
+**Found by** an independent test of keepers and disks.
 
 **How it showed.** Three keepers of one shard were down, and one write there timed out. Rewriting 4 MB in a healthy shard then grew
 its logs to 820 MB, and on.
