@@ -14,7 +14,7 @@ Only the chosen side of these was built.
 | The files | One a node, with only the pages that are not zeros, and an index | One sparse image, which hosts would write at once, and which `tar` and `rsync` fill in |
 | The checksum | CRC-32, which Python has. It is 3% of a copy's processor time | XXH3, which would need a package |
 | Who loads | An attempt whose ranks run a loader. It has the ranks' bulk saves, fencing and restarts | `fdsm load` lets only one lock's holder write, page by page |
-| A hung file system | Threads that nobody waits for | A process a host. Slurm would wait for that too |
+| A hung file system | Threads that nobody waits for | A process a host. Slurm and systemd would wait for that too. A call that no signal ends, as FUSE has, keeps some process of the job in any design (`hung-archive-holds-exit`) |
 | One writer | A folder that the next writer takes away, and a beat to tell whether it should | File locks may not cross hosts. A lease alone lets a paused writer publish |
 | Which copies count for `--keep` | Those that have just been read back whole. That is `--keep` reads of the block for each copy, on one host, so a run's end gives it 30 s and the next run finishes it | Sizes alone counted a rotted copy, and the last good one went. Checking only the new copy leaves one good copy where five were asked for. A check that is remembered misses what rots after it |
 | A cluster that has lost a shard | Notes in the archive, and a new formatting | Each host deciding alone: once the first stops its nodes, the others no longer see the loss |

@@ -23,7 +23,16 @@ srun waited 32 s for the task of a rebooted host. Ending it when it says that th
 
 With `--no-kill`, Slurm leaves the job running without its script. We first meant to let it run to its end, but its output goes through srun, and only the script can give Slurm a status.
 So launchers requeue it. They ask the controller only while srun's host is silent, about once in 2 s for the whole job, and act only on Slurm's word, since a firewall is silent too.
-A launcher whose job ends during that silence stays, or nobody would be left to give the hosts back. Slurm itself requeues a job whose batch host reboots.
+A launcher whose job ends during that silence stays, or nobody would be left to give the hosts back. Slurm itself requeues a job whose batch host reboots, but early in a job it takes the missing script for a late one.
+A host that has rebooted answers like any other. So three hosts ask Slurm for its boot time, after 10 s and whenever the job's age has doubled: about 50 questions in a week.
+
+A job that finished during the silence lost its last output, was requeued, and was refused as finished.
+
+| Option | Result |
+| --- | --- |
+| The requeued run exits with 0 | The result is never printed, and `> result` would leave an empty file with a status of 0 |
+| Cancel the job | The rest of its script never runs |
+| **The finish is not recorded while that host is silent** | The requeued run goes on from the last checkpoint, and prints the end again. A job that cannot restart, or cannot be requeued, finishes at once |
 
 ## Ports
 

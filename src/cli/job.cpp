@@ -19,6 +19,7 @@ class JobView {
   explicit JobView(launch::Site site) : site_(std::move(site)), note_(launch::notes_in(site_)) {
     answers_ = launch::progress_on(site_, ~job::NodeSet{}, job_view_patience);
     note_.learn(answers_);
+    launchers_gone_ = !has_attached_rank() && note_.is_stale(site_);
     ask_cluster();
     list_ranks();
   }
@@ -31,6 +32,8 @@ class JobView {
 
   void ask_cluster();
   void list_ranks();
+  /// Ranks die with their launcher.
+  [[nodiscard]] bool has_attached_rank() const;
   [[nodiscard]] std::string_view state() const;
   [[nodiscard]] std::string_view state_of(const RankProgress& rank) const;
   [[nodiscard]] Value hosts_of(const job::NodeSet& nodes) const;
@@ -45,9 +48,16 @@ class JobView {
   const launch::Site site_;
   launch::JobNote note_;
   std::map<NodeId, NodeProgress> answers_;
+  bool launchers_gone_ = false;
   std::vector<NodeId> placement_;
   std::vector<RankProgress> ranks_;  ///< The slowest first. With no pid if nothing is known.
 };
+
+bool JobView::has_attached_rank() const {
+  return std::ranges::any_of(answers_, [](const auto& answer) {
+    return std::ranges::any_of(answer.second.ranks, &RankProgress::attached);
+  });
+}
 
 void JobView::ask_cluster() {
   const auto connection = attach_for_job(site_.folder, site_.config);
@@ -56,6 +66,9 @@ void JobView::ask_cluster() {
   // A run that was refused is no news.
   if (!record || (!record->begun && !record->active() && has_job())) return;
   note_.record = *record;
+  const auto patience = std::chrono::ceil<Timeout>(site_.config.lease / 3);
+  launchers_gone_ =
+      !has_attached_rank() && job::is_abandoned(**connection, *record, patience).value_or(launchers_gone_);
   if (record->unlaunched && record->state == job::State::running)
     placement_ = job::nodes_of_ranks(**connection, *record, job_view_patience).value_or(placement_);
   // Where checkpoints come quickly, this one is newer than the nodes' answers.
@@ -82,7 +95,8 @@ void JobView::list_ranks() {
 
 std::string_view JobView::state() const {
   const job::JobRecord& record = note_.record;
-  if (record.state == job::State::abandoned || (record.active() && answers_.empty())) return "interrupted";
+  if (record.state == job::State::abandoned || (record.active() && (answers_.empty() || launchers_gone_)))
+    return "interrupted";
   if (record.active()) return record.state == job::State::running ? "running" : "starting";
   const bool all_were_told = record.launchers.none() && record.status > 128;
   return record.state == job::State::finished ? "finished"

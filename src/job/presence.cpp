@@ -61,17 +61,23 @@ Tried<JobRecord> close_abandoned(Connection& connection, const JobRecord& record
   return change_record(connection, record, Abandon{record.run, record.attempt, record.launchers}, timeout);
 }
 
-Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& record, Timeout patience,
-                                    Timeout timeout) {
-  if (!record.active() || present_here(connection, record.run)) return record;
+Tried<bool> is_abandoned(Connection& connection, const JobRecord& record, Timeout patience) {
+  if (!record.active() || present_here(connection, record.run)) return false;
   for (const NodeId host : members(record.launchers)) {
     const LockName lock = presence_lock(record.run, host);
     const auto taken = ask(connection, call::Lock{lock}, patience);
-    if (!taken && connection.usable()) return record;
+    if (!taken && connection.usable()) return false;
     JOB_TRY(taken);
     connection.let_go(lock);
   }
-  return close_abandoned(connection, record, timeout);
+  return true;
+}
+
+Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& record, Timeout patience,
+                                    Timeout timeout) {
+  const Tried<bool> abandoned = is_abandoned(connection, record, patience);
+  JOB_TRY(abandoned);
+  return *abandoned ? close_abandoned(connection, record, timeout) : record;
 }
 
 Tried<JobRecord> await_sign_of_life(Connection& connection, const JobRecord& record) {

@@ -19,8 +19,10 @@ namespace fdsm::job {
 /// nothing if a launcher has been at work since that record.
 [[nodiscard]] Tried<JobRecord> close_abandoned(Connection& connection, const JobRecord& record,
                                                Timeout timeout);
-/// Does so if none of the run's launchers shows its presence here, or holds its lock. One that stays taken
-/// for `patience` counts as held. The `timeout` is for the change.
+/// The run is active, and none of its launchers shows its presence here, or holds its lock. One that stays
+/// taken for `patience` counts as held.
+[[nodiscard]] Tried<bool> is_abandoned(Connection& connection, const JobRecord& record, Timeout patience);
+/// Both of those. The `timeout` is for the change.
 [[nodiscard]] Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& record,
                                                   Timeout patience, Timeout timeout = {});
 /// The record once it has changed, been closed as abandoned, or outlasted any dead launcher's lock.

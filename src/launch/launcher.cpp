@@ -168,15 +168,21 @@ void Launcher::leave_on_signal() {
   connection_ = run_ != 0 ? link_.get() : nullptr;
   if (connection_ == nullptr) return;
   // If this fails, our lock tells the other hosts the same.
-  const std::string why = fmt::format("host {} was told to stop", site_.address());
-  (void)submit(
-      job::RemoveHost{run_, self_, own_nodes_, {ending.status, why, order_.most_stalls}, /*by_itself=*/true});
+  // Where all are leaving, the first speaks for all. The last might find too few keepers left.
+  const bool all = all_departed_ == true && record_.launchers.count() > 1;
+  const std::string why =
+      all ? "all hosts were told to stop" : fmt::format("host {} was told to stop", site_.address());
+  (void)submit(job::RemoveHost{run_,
+                               self_,
+                               all ? record_.launchers | record_.usable | own_nodes_ : own_nodes_,
+                               {ending.status, why, order_.most_stalls},
+                               /*by_itself=*/true});
 }
 
 void Launcher::archive_if_all_leave(const JobRecord& before) {
   if (order_.archive.folder.empty() || connection_ == nullptr) return;
   Tried<JobRecord> last = record_;
-  // The last to leave ends the run.
+  // If our own word was lost, another host's ends the run.
   for (const Time due = boot_time() + 3 * call_timeout_;
        all_departed_ == true && last && last->active() && boot_time() < due;) {
     std::this_thread::sleep_for(5 * retry_pause);
@@ -198,7 +204,8 @@ std::string Launcher::wait_for_own_nodes() const {
 void Launcher::note_wait() {
   Obstacle obstacle = connection_ != nullptr ? lookout_.obstacle(leads()) : Obstacle{};
   const bool vague = obstacle.what.empty() || obstacle.kind == Obstacle::Kind::perhaps_meant;
-  if ((vague && !waiting_for_.empty()) || waiting_for_.starts_with(same_command)) obstacle = {waiting_for_};
+  if ((vague && !waiting_for_.empty()) || waiting_for_.starts_with(same_command))
+    obstacle = {.what = waiting_for_, .data_gone = vague && obstacle.data_gone};
   if (obstacle.kind == Obstacle::Kind::perhaps_meant && limits_.give_up_on_ranks)
     obstacle.kind = Obstacle::Kind::given_up_in_time;
   if (!obstacle.what.empty()) pause_ = std::min(pause_, Lookout::interval);
@@ -488,6 +495,7 @@ Tried<> Launcher::attend_attempt() {
   }
   pause_ = std::min(pause_, attempt_->stand_in_for_finishers(situation_, record_.cluster));
   if (!attempt_->done_here(situation_)) return {};
+  if (!attempt_->loads() && record_.can_restart() && !order_.may_finish()) return {};
   const Tried<bool> finished = attempt_->report_done(*connection_, record_.launchers);
   JOB_TRY(finished);
   return *finished ? submit(job::EndRun{run_, 0, "", stage()}) : Tried<>{};

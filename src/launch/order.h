@@ -43,6 +43,8 @@ struct Order {
   StopOptions stop;
   /// Called whenever this host reads that an attempt runs.
   std::function<void(const job::JobRecord&)> on_attempt = [](const job::JobRecord&) {};
+  /// Asked in each round once this host's ranks are done, if the job could start again.
+  std::function<bool()> may_finish = [] { return true; };
   ArchiveOptions archive;
   ArchiveFindings archived;       ///< Hosts may differ in these.
   std::uint64_t block_bytes = 0;  ///< Zero until the cluster is known.

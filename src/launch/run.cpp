@@ -84,8 +84,9 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
       !has_copy(order) && (!options.quiet || order.batch_job.requeues != 0))
     say("these hosts had no cluster in {}, so the job starts from the beginning", site.folder.root.string());
   const auto announcement = whereabouts.announce(site);
+  BatchHostWatch batch_host{site, began};
+  order.may_finish = [&] { return !batch_host.holds_finish_back(); };
   Launcher launcher{**supervisor, order, whereabouts, inputs, options.limits, options.quiet};
-  BatchHostWatch batch_host{site};
   const auto ending = launcher.run();
   const bool dismissed = (*supervisor)->situation().stop_signal != 0;
   const auto leave = [&] {

@@ -340,6 +340,7 @@ Verdict on(JobRecord& record, const RemoveHost& event) {
   if (!open_to_launchers(record, event.run)) return overtaken;
   if (!event.by_itself && !(record.active() && record.launchers[raw(event.host)])) return overtaken;
   record.launchers.reset(raw(event.host));
+  record.launchers &= ~event.nodes;  // It may speak for others that leave with it.
   record.usable &= ~event.nodes;
   if (record.launchers.none()) {
     end_run(record, State::failed, event.loss.status, event.loss.why);

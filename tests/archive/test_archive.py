@@ -3,15 +3,18 @@
 import contextlib
 import itertools
 import os
+import random
 import re
 import shutil
 import signal
+import subprocess
 import sys
 import unittest
 from pathlib import Path
 
 import numpy
 
+from known_issue import known_issue
 from user import BUILD, FDSM, SOURCE, Background, attempt, cluster, run
 
 sys.path.append(str(SOURCE / "tests" / "launch"))
@@ -386,6 +389,26 @@ class Faults(ArchiveTest):
             self.assertTrue(self.kill_at(call))
 
 
+class DeafCalls(ArchiveTest):
+    def test_a_call_that_no_signal_ends_does_not_hold_the_launcher(self):
+        if attempt("unshare", "-m", "sh", "-c", ": <> /dev/fuse")[0] != 0:
+            self.skipTest("it needs FUSE and a mount namespace")
+        self.archive.mkdir()
+        mute = sys.executable, SOURCE / "tests/archive/mute_file_system.py", self.archive
+        with Background("unshare", "-m", *mute) as server:
+            server.await_line("mounted")
+            inside = "nsenter", "-m", "-t", server.process.pid
+            job = self.enterContext(Background(*inside, *self.command(1, "--archive", self.archive), "true"))
+            job.await_line("finished in")
+            state = Path(f"/proc/{job.process.pid}/stat")
+            eventually(lambda: ") Z " in state.read_text(), "its first thread had exited")
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                job.process.wait(2)
+            with known_issue("hung-archive-holds-exit"):
+                self.assertEqual(job.process.returncode, 0)
+        self.assertEqual(job.finish()[0], 0)
+
+
 class EveryKill(ArchiveTest):
     def test_a_kill_at_any_call_loses_no_copy(self):
         self.assert_runs(0, 1)
@@ -411,6 +434,24 @@ class Losses(ArchiveTest):
             shutil.rmtree(self.dir / f"node-{node}")
         run(FDSM, "cluster", "forget", "--dir", self.dir, "--yes", 1, 2, 3)
         self.assert_runs(step, step + 1, "--continue")
+
+    def test_a_page_is_damaged_on_all_its_keepers(self):
+        noise = random.Random(1).randbytes(4096)
+        use = f"""
+page = block.array("noise", (3, 4096), "uint8")[1]
+assert step == 0 or page.tobytes() == {noise!r}
+if step == block.rank == 0:
+    page[:] = list({noise!r})
+"""
+        Path("model.py").write_text(MODEL.replace("block.barrier()", use + "block.barrier()"))
+        step = self.stopped_job()
+        for log in self.dir.glob("node-*/data/log"):
+            log.with_name("parity").unlink(missing_ok=True)
+            with log.open("r+b") as file:
+                for place in re.finditer(re.escape(noise[2000:2032]), file.read()):
+                    file.seek(place.start())
+                    file.write(bytes(512))
+        self.assertIn("goes on from its archive", self.assert_runs(step, step + 1, "--continue"))
 
     def test_a_block_in_memory(self):
         step = self.stopped_job("--durability", "memory")

@@ -145,6 +145,20 @@ class CleanStop(HostsTest):
             self.assertEqual([rank.finish()[0] for rank in ranks], [75, 75], ranks[0].output)
             self.assertEqual(steps("stopped", ranks[0].output), steps("made", ranks[0].output)[-1:])
 
+    def test_so_does_one_that_is_lost_meanwhile_but_not_one_that_fails(self):
+        strike = "step == 5 and block.rank == 1 and {}; block.step(step)"
+        with cluster(self.dir, 5):
+            for end, status in ("os.kill(os.getpid(), 9)", 75), ("sys.exit(4)", 4):
+                (self.folder / "go").unlink(missing_ok=True)
+                program = sys.executable, "-c", MODEL, strike.format(end)
+                command = FDSM, "join", "--dir", self.dir, "--fresh", "--", *program
+                places = [{**os.environ, "SLURM_PROCID": rank, "SLURM_STEP_NUM_TASKS": "2"} for rank in "01"]
+                ranks = [self.enterContext(Background(*command, env=env)) for env in places]
+                ranks[0].await_line("made 5")
+                run(FDSM, "stop", "--dir", self.dir)
+                self.go()
+                self.assertEqual([rank.finish()[0] for rank in ranks], [status] * 2, ranks[0].output)
+
 
 if __name__ == "__main__":
     unittest.main()

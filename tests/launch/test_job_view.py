@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import sys
 import threading
@@ -105,6 +106,32 @@ class View(Watched):
         self.assertEqual((view["state"], view["step"], len(view["ranks"])), ("finished", self.made()[-1], 3))
         (self.dir / "launcher-0.job").write_text("damaged")
         self.assert_fails(1, "no job is running", FDSM, "job", "--dir", self.dir)
+
+    def test_a_job_whose_launcher_is_killed_while_its_nodes_stay_up(self):
+        with cluster(self.dir, 5):
+            job = self.start()
+            self.await_steps()
+            job.process.send_signal(signal.SIGSTOP)
+            # The launcher's guardian too, which would otherwise close the job.
+            for pid in set(self.survivors()) - {job.process.pid, *(node_pid(self.dir, i) for i in range(5))}:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+            job.process.kill()
+            job.finish()
+            eventually(lambda: self.view()["state"] == "interrupted", "a node's host saw that")
+            login = self.folder / "as a login node sees it"
+            shutil.copytree(self.dir, login, ignore=shutil.ignore_patterns("node-*"))
+            os.utime(login / "launcher-0.job", (0, time.time() - 120))
+            self.assertEqual(self.view(login)["state"], "interrupted")
+
+    def test_every_host_knows_that_all_were_told_to_stop(self):
+        self.list_hosts(5)
+        hosts = [self.start_host(host, 5) for host in range(5)]
+        self.await_steps()
+        for host in hosts:
+            host.process.terminate()
+        self.assertEqual([host.finish()[0] for host in hosts], [143] * 5)
+        self.assertEqual([self.view(self.dir_of(host))["state"] for host in range(5)], ["stopped"] * 5)
 
     def test_ranks_that_have_joined(self):
         with cluster(self.dir, 5):

@@ -63,6 +63,12 @@ class Relaunch(HostsTest):
             self.assertEqual((status, output.count(AGAIN)), (wanted, 0), output)
         eventually(lambda: len(self.survivors()) == 5, "only the nodes were left")
 
+    def test_a_program_that_cannot_be_started_is_not_tried_again(self):
+        self.enterContext(cluster(self.dir, 5))
+        for launcher, program in (MPIRUN, "./missing"), (f"{MPIRUN} ./missing", "true"):
+            status, output = attempt(FDSM, "join", "--dir", self.dir, "--launcher", launcher, "--", program)
+            self.assertEqual((status != 0, "missing" in output, output.count(AGAIN)), (True, True, 0), output)
+
     def test_a_launcher_that_hangs_is_ended_and_the_next_is_told_which_hosts_are_left(self):
         self.list_hosts(5)
         self.bring_up(5)

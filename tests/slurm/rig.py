@@ -69,7 +69,7 @@ class Rig:
         self.folder, self.home = folder, folder / "home"
         self.hosts = {}
 
-    def up(self, count, down_after, topology):
+    def up(self, count, down_after, topology, settings):
         names = ["head", *(f"n{i + 1}" for i in range(count))]
         self.folder.chmod(0o755)
         for part in "etc", "home", "bin", "lib":
@@ -80,7 +80,7 @@ class Rig:
         for library in (BUILD / "lib").glob("libfdsm.so*"):
             shutil.copy(library, self.folder / "lib", follow_symlinks=False)
         shutil.copy(SOURCE / "examples/launch/survive.sbatch", self.home)
-        hosts = f"NodeName=n[1-{count}] CPUs=4 RealMemory=8000\nSlurmdTimeout={down_after}\n"
+        hosts = f"NodeName=n[1-{count}] CPUs=4 RealMemory=8000\nSlurmdTimeout={down_after}\n{settings}"
         files = {
             "munge.key": os.urandom(64).hex(),
             "passwd": Path("/etc/passwd").read_text() + f"lab:x:{LAB}:{LAB}::/home/lab:/bin/bash\n",
@@ -196,7 +196,7 @@ class Job:
 
 
 class RigTest(UserTest):
-    def start_rig(self, hosts, down_after=12, topology=""):
+    def start_rig(self, hosts, down_after=12, topology="", settings=""):
         """Slurm marks a host down once it has been silent for `down_after` seconds."""
         if os.geteuid() != 0 or not shutil.which("slurmctld") or attempt("unshare", "-nmpf", "true")[0] != 0:
             print("skipped: a private Slurm needs root, namespaces, and Debian's slurm-wlm", flush=True)
@@ -205,7 +205,7 @@ class RigTest(UserTest):
         self.rig = Rig(self.folder)
         self.addCleanup(self.show_logs)
         self.addCleanup(self.rig.down)
-        self.rig.up(hosts, down_after, topology)
+        self.rig.up(hosts, down_after, topology, settings)
         return self.rig
 
     def show_logs(self):

@@ -1,5 +1,6 @@
 """What a job survives under a real Slurm. Each class has a rig of its own, to run beside the others."""
 
+import json
 import re
 import unittest
 
@@ -70,6 +71,35 @@ class BatchHostReboot(StepperTest):
         rig.cut_power(host)
         rig.boot(host)
         job.await_words("resuming from the checkpoint")
+        self.finish(job)
+
+
+class EarlyReboot(StepperTest):
+    def test_and_if_it_reboots_while_slurm_still_takes_a_missing_script_for_a_late_one(self):
+        rig = self.start_rig(5, down_after=300, settings="BatchStartTimeout=600\n")
+        job = self.start("-N5")
+        job.await_words("passed 8")
+        host = job.field("B")
+        rig.cut_power(host)
+        rig.boot(host)
+        job.await_words("resuming from the checkpoint")
+        self.finish(job)
+
+
+class UnheardFinish(StepperTest):
+    def test_ranks_that_end_before_slurm_has_missed_the_batch_host_print_their_end_after_a_requeue(self):
+        rig = self.start_rig(6, down_after=300)
+        job = self.start("-N5", "--dir run")
+        host = job.field("B")
+        rig.cut_power(host)
+        (rig.home / "stop").touch()
+
+        def ranks_have_ended():
+            view = json.loads(rig.lab("fdsm job --dir run --json", "n3"))
+            return view["state"] != "starting" and {rank["state"] for rank in view["ranks"]} == {"ended"}
+
+        until(ranks_have_ended, "the ranks had ended")
+        rig.root("scontrol", "update", f"NodeName={host}", "State=DOWN", "Reason=off")
         self.finish(job)
 
 

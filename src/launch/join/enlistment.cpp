@@ -124,6 +124,16 @@ Tried<> Enlistment::report_done() {
   return busy->none() ? close(0, "") : Tried<>{};
 }
 
+bool Enlistment::stop_after_loss(int status, const std::string& why) {
+  record_ = job::read_record(connection_, call_timeout_).value_or(record_);
+  // With no restarts left, since nobody would start the ranks again.
+  const job::LoseAttempt loss{run_, {record_.state, record_.attempt}, {status, why, 0}};
+  const auto next = job::apply(record_, loss);
+  if (!next || !next->stopped()) return false;
+  (void)submit(loss);
+  return true;
+}
+
 Tried<> Enlistment::close(int status, const std::string& why) {
   return submit(job::EndRun{run_, status, why});
 }

@@ -31,6 +31,9 @@ class Enlistment {
   [[nodiscard]] int status() const;
   /// Ends the job, unless it has ended already.
   [[nodiscard]] job::Tried<> close(int status, const std::string& why);
+  /// If the job was to stop, the loss of a rank stops it at its last checkpoint. With no node to ask, this
+  /// says what the other ranks will make of it.
+  [[nodiscard]] bool stop_after_loss(int status, const std::string& why);
   [[nodiscard]] job::Tried<> submit(const job::Event& event);
 
  private:

@@ -89,12 +89,13 @@ class Member {
     const int status = stop_signal_ != 0 ? 128 + stop_signal_
                                          : status_.value_or(std::max(exit.value_or(Exit{}).status(), 1));
     const std::string& why = done.error().message;
+    const bool stops = !failed_ && stop_signal_ == 0 && enlistment_.stop_after_loss(status, why);
     const bool told = enlistment_.close(status, why) && record.run == run_;
     if (told && record.stopped() && rank_ == 0) say("the job has ended: {}", record.reason.get());
     // The first failure ends the other ranks, and is the one that counts.
     if (told && record.state == State::failed && record.reason.get() != why) return record.status;
     if (stop_signal_ == 0) say("the job has ended: {}", why);
-    return status;
+    return stops && !told ? job::stopped_status : status;
   }
 
   Result<Exit> attend(const std::string& path) {
@@ -111,6 +112,7 @@ class Member {
                                          .input = ::isatty(STDIN_FILENO) != 0 ? null_device() : STDIN_FILENO,
                                          .rank = true,
                                          .ignored_signal = order_.stop.signal});
+    failed_ = !process;
     FDSM_TRY(process);
     std::array<pollfd, 2> events{{{process->fd(), POLLIN}, {signals_.get(), POLLIN}}};
     Result<> patient;
@@ -214,6 +216,7 @@ class Member {
 
   std::string blame(const Casualty& casualty) {
     status_ = casualty.status;
+    failed_ = casualty.cause == Casualty::Cause::failure && !died_of(order_.stop, casualty);
     return casualty.cause == Casualty::Cause::bystander ? ended_by_nodes : casualty.story;
   }
 
@@ -256,6 +259,7 @@ class Member {
   JobWatch job_watch_{site_, job::NodeSet{}.set(raw(connection_.node())), false};
   unsigned looks_ = 0;
   std::optional<int> status_;  ///< Of a rank that has not ended well.
+  bool failed_ = false;        ///< By its own fault.
   std::optional<Departure> departure_;
 };
 

@@ -44,7 +44,10 @@ class Relauncher {
       const bool ran = after->run != before->run && after->begun;
       if (ran && after->stopped()) return job::stopped_status;
       if (ran && after->state == job::State::finished) return 0;
-      if (!lost_nodes && !tells_of_loss(*status, ran ? after->reason.get() : "")) return status;
+      // Open MPI gives 132 if it cannot start a rank, as if a signal had come.
+      const bool never_started = after->run == before->run && *status != 128 + SIGKILL;
+      if (!lost_nodes && (never_started || !tells_of_loss(*status, ran ? after->reason.get() : "")))
+        return status;
       if (ran && !after->can_restart() && after->contents != job::Contents::whole) {
         say("the job is not started again, since it has changed the block and never called fdsm_restore");
         return status;

@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t most_nodes_asked = 32;
 constexpr int surveys_a_disk_question = 3;
+// Its steward asks former keepers meanwhile.
+constexpr int surveys_until_page_is_lost = 3;
 // Shards of one node share their keepers, so a smaller share would often miss what is wrong.
 constexpr std::size_t nodes_in_share = 16;
 // Between two surveys that find nothing wrong. A node that gets pages may still wait for others.
@@ -25,6 +27,13 @@ constexpr std::size_t few_askers = 16;
 bool rose(Connection& connection, std::string_view counter, std::uint64_t& last) {
   const std::uint64_t now = connection.counter(counter).value_or(last);
   return std::exchange(last, now) != now;
+}
+
+/// A keeper that is away may have a good copy, and so may the page's owner.
+bool has_lost_a_page(Connection& connection, const Health& health, Timeout timeout) {
+  return health.missing.empty() && std::ranges::any_of(health.copyless, [&](PageId page) {
+           return connection.call(call::Read{page}, timeout).outcome != Outcome::ok;
+         });
 }
 
 }  // namespace
@@ -80,6 +89,13 @@ Obstacle ClusterCheck::survey(Connection& connection, bool leads) {
   if (health->serving < health->shards)
     return {
         .what = describe(*health, leads), .missing = health->missing, .data_gone = !health->diskless.empty()};
+  if (has_lost_a_page(connection, *health, call_timeout_)) {
+    // The job may never use it.
+    return {.what = "pages that are damaged on all their keepers; `fdsm status` names them",
+            .kind = Obstacle::Kind::perhaps_meant,
+            .data_gone = found_.kind == Obstacle::Kind::perhaps_meant &&
+                         troubled_surveys_ >= surveys_until_page_is_lost};
+  }
   // The next share comes next, since its asker may be gone.
   share_.part = (share_.part + 1) % share_.parts;
   return {};

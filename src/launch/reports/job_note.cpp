@@ -35,6 +35,12 @@ std::map<NodeId, NodeProgress> progress_on(const Site& site, const job::NodeSet&
   return all;
 }
 
+bool JobNote::is_stale(const Site& site) const {
+  const Duration longest_pause =
+      std::chrono::minutes{1} + site.config.hosts.size() * std::chrono::milliseconds{100};
+  return record.state == job::State::running && time_of_day() - written_at > longest_pause;
+}
+
 void JobNote::learn(const std::map<NodeId, NodeProgress>& nodes) {
   for (const auto& [node, progress] : nodes) {
     for (const RankProgress& rank : progress.ranks) learn(rank);
@@ -63,6 +69,8 @@ void JobNote::read(const Site& site, NodeId writer) {
     return;
   const auto noted = job::decode(std::span{note.record}.first<page_size>());
   if (!noted || noted->ranks > job::most_ranks) return;
+  if (struct stat status{}; ::stat(job_note_of(site, writer).c_str(), &status) == 0)
+    written_at = std::max<Duration>(written_at, std::chrono::seconds{status.st_mtime});
   if (noted->revision > record.revision) record = *noted;
   if (note.committed_at != Duration{}) learn_commit(noted->checkpoint, note.committed_at);
   for (const RankProgress& rank : note.ranks) learn(rank);

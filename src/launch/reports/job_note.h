@@ -20,6 +20,10 @@ struct JobNote {
   job::JobRecord record;
   std::map<std::uint32_t, RankProgress> ranks;  ///< Of whichever attempt each was last seen in.
   std::map<std::uint32_t, Duration> commits;    ///< The times of day of the last few checkpoints, by number.
+  Duration written_at{};                        ///< The time of day of the latest that was read.
+
+  /// Its job runs, and no launcher has renewed it for far longer than the one that leads would wait.
+  [[nodiscard]] bool is_stale(const Site& site) const;
 
   void learn(const std::map<NodeId, NodeProgress>& nodes);
   void learn(const RankProgress& rank);

@@ -76,7 +76,10 @@ Result<int> be_launcher(BatchOptions options) {
       tell_batch(options.launch, StepNews::progress);
   };
   options.run.on_end = [&] { last = StepNews::job_ended; };
+  const std::time_t launched_at = std::time(nullptr);
   Result<int> status = run_job(options.run);
+  // A cluster that waits in vain for the batch host is never opened, so nothing has watched that.
+  if (!status && !told && slurm::has_controller()) (void)slurm::end_job_if_batch_host_is_lost(launched_at);
   tell_batch(options.launch, last, status.value_or(1));
   return status;
 }

@@ -16,6 +16,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration between_all_hosts_looks = 2s;
 constexpr Duration longest_wait_for_slurm = 30min;
+// One of these may be the batch host, and another may be lost.
+constexpr std::size_t hosts_that_ask = 3;
+constexpr Duration until_first_question = 10s;
 
 }  // namespace
 
@@ -32,10 +35,12 @@ bool host_answers(const std::string& address, std::uint16_t port) {
   return !error || error == boost::asio::error::connection_refused;
 }
 
-BatchHostWatch::BatchHostWatch(const Site& site)
+BatchHostWatch::BatchHostWatch(const Site& site, Time launched_at)
     : address_(environment_variable("SLURM_LAUNCH_NODE_IPADDR")),
       port_(static_cast<std::uint16_t>(site.config.hosts.front().port - 1)),
-      hosts_(working_hosts(site.config).size()) {
+      hosts_(working_hosts(site.config).size()),
+      launched_at_(std::time(nullptr) - (boot_time() - launched_at) / 1s),
+      next_question_(site.position() < hosts_that_ask ? launched_at + until_first_question : never) {
   if (address_.empty() || hosts_ < 2 || !slurm::has_controller()) return;
   thread_ = std::jthread{[this](const std::stop_token& dismissed) {
     std::mutex mutex;
@@ -43,23 +48,37 @@ BatchHostWatch::BatchHostWatch(const Site& site)
     std::condition_variable_any sleep;
     while (!dismissed.stop_requested()) {
       look();
-      sleep.wait_for(lock, dismissed, has_answered_ ? pause() : 30 * pause(), [] { return false; });
+      const Duration rest = std::min(has_answered_ ? pause() : 30 * pause(), next_question_ - boot_time());
+      sleep.wait_for(lock, dismissed, rest, [] { return false; });
     }
   }};
 }
 
+bool BatchHostWatch::holds_finish_back() {
+  if (!has_answered_ || boot_time() >= finish_due_) return false;
+  const bool silent = !host_answers(address_, port_);
+  const bool first = finish_due_ == never;
+  const bool holds = (silent || asks_) && (!first || slurm::may_be_requeued()) &&
+                     (silent || slurm::end_job_if_batch_host_is_lost(launched_at_));
+  finish_due_ = holds ? std::min(finish_due_, boot_time() + longest_wait_for_slurm) : Time{};
+  return holds;
+}
+
 void BatchHostWatch::see_out() {
   thread_ = {};
+  if (asks_) next_question_ = {};
   for (const Time due = boot_time() + longest_wait_for_slurm; has_answered_ && boot_time() < due && look();)
     std::this_thread::sleep_for(std::min<Duration>(pause(), 1min));
 }
 
 bool BatchHostWatch::look() {
-  if (host_answers(address_, port_)) {
-    has_answered_ = true;
-    return false;
-  }
-  return !slurm::end_job_if_batch_host_is_lost();
+  const bool silent = !host_answers(address_, port_);
+  if (!silent) has_answered_ = true;
+  const bool due = boot_time() >= next_question_;
+  if (due)
+    next_question_ =
+        boot_time() + std::max<Duration>((std::time(nullptr) - launched_at_) * 1s, until_first_question);
+  return (silent || due) && !slurm::end_job_if_batch_host_is_lost(launched_at_) && silent;
 }
 
 Duration BatchHostWatch::pause() const {

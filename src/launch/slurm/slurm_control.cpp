@@ -27,6 +27,7 @@ Result<std::string> output_of(const std::vector<std::string>& words, const std::
   const Fd output{::memfd_create("output", MFD_CLOEXEC)}, errors{::memfd_create("errors", MFD_CLOEXEC)};
   const auto child = Process::start({.program = *program,
                                      .arguments = words,
+                                     .environment = {"SLURM_TIME_FORMAT=%s"},
                                      .input = null_device(),
                                      .output = output.get(),
                                      .errors = errors.get()});
@@ -88,6 +89,16 @@ std::string value_in(const std::string& line, const std::string& name) {
   return "";
 }
 
+Result<std::string> job_description() {
+  return about_job("%i").and_then(
+      [](const std::string& member) { return output_of({"scontrol", "show", "job", member}); });
+}
+
+bool has_booted_after(const std::string& host, std::time_t since) {
+  const std::string boot = value_in(output_of({"scontrol", "show", "node", host}).value_or(""), "BootTime");
+  return std::strtoll(boot.c_str(), nullptr, 10) > since;
+}
+
 }  // namespace
 
 bool has_controller() { return !environment_variable("SLURM_CLUSTER_NAME").empty(); }
@@ -107,12 +118,20 @@ Result<HostList> allocated_hosts() {
 
 Result<> requeue() { return end_job_with({"scontrol", "requeue"}); }
 
-bool end_job_if_batch_host_is_lost() {
-  const auto job = about_job("%i").and_then(
-      [](const std::string& member) { return output_of({"scontrol", "show", "job", member}); });
+bool may_be_requeued() {
+  const auto job = job_description();
+  return job && value_in(*job, "BatchFlag") != "0" && value_in(*job, "Requeue") != "0";
+}
+
+bool end_job_if_batch_host_is_lost(std::time_t since) {
+  const auto job = job_description();
   if (!job || value_in(*job, "JobState") != "RUNNING" || value_in(*job, "BatchFlag") == "0") return false;
   const auto hosts = parse_host_list(value_in(*job, "NodeList"), "Slurm's list of hosts", 1);
-  if (!hosts || std::ranges::count(*hosts, value_in(*job, "BatchHost"), &ListedHost::name) != 0) return false;
+  const std::string host = value_in(*job, "BatchHost");
+  // Our clock may be behind the controller's.
+  since = std::max<std::time_t>(since, std::strtoll(value_in(*job, "StartTime").c_str(), nullptr, 10));
+  if (!hosts || (std::ranges::count(*hosts, host, &ListedHost::name) != 0 && !has_booted_after(host, since)))
+    return false;
   return (value_in(*job, "Requeue") == "0" ? end_job_with({"scancel"}) : requeue()).has_value();
 }
 

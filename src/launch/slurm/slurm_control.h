@@ -1,6 +1,7 @@
 // What Slurm's controller is asked and told, through its commands. Each call may block for 20 s.
 #pragma once
 
+#include <ctime>
 #include <stop_token>
 
 #include "launch/cluster/host_list.h"
@@ -15,9 +16,11 @@ namespace fdsm::launch::slurm {
 [[nodiscard]] Result<HostList> allocated_hosts();
 /// Slurm then ends all our processes, and later runs the script again.
 [[nodiscard]] Result<> requeue();
-/// Requeues a batch job that runs without its script's host, or cancels one that forbids that. True if it
-/// has.
-[[nodiscard]] bool end_job_if_batch_host_is_lost();
+/// Requeues a batch job whose script's host is down, or has booted after `since`, or cancels one that forbids
+/// that. True if it has.
+[[nodiscard]] bool end_job_if_batch_host_is_lost(std::time_t since);
+/// It is a batch job that allows that.
+[[nodiscard]] bool may_be_requeued();
 
 /// Gives each host its leaf switch or block as its domain, if the site has a topology and they are on
 /// several.
