@@ -44,7 +44,8 @@ add_executable(call_site_tests call_site_test.cpp ${PROJECT_SOURCE_DIR}/src/clie
 target_link_libraries(call_site_tests PRIVATE fdsm_system GTest::gtest_main)
 add_test(NAME client_call_site COMMAND call_site_tests)
 
-add_executable(socket_lanes_tests socket_lanes_test.cpp ${PROJECT_SOURCE_DIR}/src/client/lanes/socket_lanes.cpp)
+set(lanes ${PROJECT_SOURCE_DIR}/src/client/lanes)
+add_executable(socket_lanes_tests socket_lanes_test.cpp ${lanes}/socket_lanes.cpp ${lanes}/ring_lanes.cpp ${lanes}/segment.cpp)
 target_link_libraries(socket_lanes_tests PRIVATE fdsm_client_core fdsm_cipher GTest::gtest_main)
 add_test(NAME client_socket_lanes COMMAND socket_lanes_tests)
 set_tests_properties(client_socket_lanes PROPERTIES TIMEOUT 120)

@@ -4,7 +4,9 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <thread>
 
+#include "client/lanes/ring_lanes.h"
 #include "wire/cipher.h"
 
 namespace fdsm {
@@ -105,6 +107,24 @@ TEST_F(SocketLanes, RecordsOfAnySizeArriveInOrderWhicheverEndBegins) {
     }
     EXPECT_TRUE(got[0].records == sent.records && got[1].records == sent.records);
   }
+}
+
+// A wake-up that is lost leaves both asleep for an hour.
+TEST_F(SocketLanes, NewsInARingWakesRanksThatSleepOnTheirSockets) {
+  const std::array rings{RingLanes::create(), RingLanes::create()};
+  const auto play = [&](int end) {
+    RingLanes& own = *rings.at(end);
+    const auto sockets = make_socket_lanes(loopback, own.address(), &own.bell());
+    Inbox got;
+    for (std::uint64_t round = 1; round <= 2000; ++round) {
+      send(own, rings.at(1 - end)->address(), round, {});
+      own.flush();
+      for (; got.records.size() < round; got.take_from(own)) own.sleep_in(*sockets, std::chrono::hours{1});
+      EXPECT_EQ(got.records[round - 1].first, round);
+    }
+  };
+  const std::jthread other{play, 1};
+  play(0);
 }
 
 TEST_F(SocketLanes, TheNetworkSeesNoBytesOfARecord) {

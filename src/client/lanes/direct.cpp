@@ -9,6 +9,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration lane_poll = 1ms;
+/// Where a round trip outlasts that, the network's own work needs the cores.
+constexpr Duration far_poll = 200us;
 /// Nothing wakes it for news from its node, or for the store of another rank there.
 constexpr Duration lane_nap = 200us;
 /// After this its node takes over, which ends the import.
@@ -57,15 +59,19 @@ void Direct::log(const Roster::Beat& beat) {
   if (executor_.log(beat)) call_node();
 }
 
+// What comes on a lane wakes it, and a timer that fires first only costs the machine.
+Duration Direct::nap_for_lanes() const { return lane_nap + 4 * lanes_->distance(); }
+
 template <class Done>
-bool Direct::pump_until(Duration patience, Done done) {
+bool Direct::pump_until(Duration patience, Duration nap, Done done) {
   pump();
   if (done()) return true;
   const Time began = boot_time();
+  const Duration poll = lanes_->distance() > lane_poll ? far_poll : lane_poll;
   Duration waited{};
   bool over = false;
   for (; !over && waited < patience; waited = boot_time() - began) {
-    if (!lull(waited, lane_poll)) lanes_->sleep(lane_nap);
+    if (!lull(waited, poll)) lanes_->sleep(std::min(nap, patience - waited));
     pump();
     over = done();
   }
@@ -80,7 +86,8 @@ void Direct::leave() {
   stirs_ = link_.channel().stirs;
   const Duration patience = lanes_->patience(patience_for_strips) +
                             patience_for_each_page * static_cast<int>(executor_.pages_due());
-  if (!pump_until(patience, [&] { return executor_.pages_due() == 0 && !lanes_->sending(); }))
+  if (!pump_until(patience, nap_for_lanes(),
+                  [&] { return executor_.pages_due() == 0 && !lanes_->sending(); }))
     executor_.go_on();
 }
 
@@ -114,7 +121,8 @@ bool Direct::wait(call::Wait wait) {
   };
   if (!settled()) {
     const Duration patience = lanes_->patience(patience_for_a_word);
-    std::ignore = pump_until(Caller{link_, {}}.can_spare(patience) ? patience : lane_nap, settled);
+    std::ignore = pump_until(Caller{link_, {}}.can_spare(patience) ? patience : lane_nap,
+                             imports(wait.page) ? nap_for_lanes() : lane_nap, settled);
   }
   if (reached) leave();
   return reached;

@@ -9,8 +9,6 @@ namespace {
 constexpr std::uint32_t by_socket = 1U << 31;
 constexpr Lanes::Lane nowhere{UINT32_MAX};
 constexpr std::size_t machine_word = 1;
-/// No one call waits for both a ring and a socket.
-constexpr Duration nap_between_kinds = std::chrono::microseconds{20};
 
 }  // namespace
 
@@ -22,7 +20,7 @@ bool RankLanes::start() {
     address_.way = rings_->address().way;
     address_.way[machine_word] = link_.neighbourhood().machine;
   }
-  sockets_ = make_socket_lanes(link_.neighbourhood().host, address_);
+  sockets_ = make_socket_lanes(link_.neighbourhood().host, address_, rings_ ? &rings_->bell() : nullptr);
   if (sockets_) address_ = sockets_->address();
   return rings_ || sockets_;
 }
@@ -91,7 +89,7 @@ void RankLanes::receive_notes() {
 
 void RankLanes::sleep(Duration most) {
   if (rings_ && !uses_sockets_) return rings_->sleep(most);
-  if (sockets_) sockets_->sleep(uses_rings_ ? std::min(most, nap_between_kinds) : most);
+  if (sockets_) uses_rings_ ? rings_->sleep_in(*sockets_, most) : sockets_->sleep(most);
 }
 
 }  // namespace fdsm

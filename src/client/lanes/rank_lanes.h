@@ -24,9 +24,9 @@ class RankLanes final : public Lanes {
   void release_packets();
   /// How long to wait for another rank, if that is `nearby` on one machine. Delays add up from rank to rank,
   /// and giving up costs round trips too. See journal/runs/hundred-nodes.md.
-  [[nodiscard]] Duration patience(Duration nearby) const {
-    return nearby + 64 * link_.channel().roster.distance.load();
-  }
+  [[nodiscard]] Duration patience(Duration nearby) const { return nearby + 64 * distance(); }
+  /// The node's round trip to other machines.
+  [[nodiscard]] Duration distance() const { return link_.channel().roster.distance; }
 
   void send(const LaneAddress& to, const LaneNote& note);
   /// As receive(), which gets the other records later.

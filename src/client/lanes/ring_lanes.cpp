@@ -5,6 +5,11 @@
 #include "channel/channel.h"
 
 namespace fdsm {
+namespace {
+
+enum Sleeping : std::uint8_t { awake, on_futex, on_bell };
+
+}  // namespace
 
 struct alignas(cache_line) RingLanes::Entry {
   LaneRecord record;
@@ -111,7 +116,10 @@ void RingLanes::flush() {
   for (Peer& peer : peers_) {
     if (!std::exchange(peer.unflushed, false)) continue;
     std::atomic<std::uint32_t>& asleep = outbox(peer.segment).asleep;
-    if (asleep != 0 && asleep.exchange(0) != 0) futex_wake(asleep);
+    if (asleep == awake) continue;
+    const std::uint32_t how = asleep.exchange(awake);
+    if (how == on_futex) futex_wake(asleep);
+    if (how == on_bell) bell_.ring(peer.name);
   }
 }
 
@@ -144,12 +152,20 @@ void RingLanes::receive(std::vector<Arrival>& arrivals) {
   }
 }
 
-void RingLanes::sleep(Duration most) {
-  std::atomic<std::uint32_t>& asleep = outbox(own_).asleep;
-  asleep = 1;
+bool RingLanes::lie_down(std::uint32_t how) {
+  outbox(own_).asleep = how;
   const auto has_news = [&](Peer& peer) { return inbound(peer) != nullptr && peer.in->written != peer.read; };
-  if (std::ranges::none_of(peers_, has_news)) futex_wait(asleep, 1, most);
-  asleep = 0;
+  return std::ranges::none_of(peers_, has_news);
+}
+
+void RingLanes::sleep(Duration most) {
+  if (lie_down(on_futex)) futex_wait(outbox(own_).asleep, on_futex, most);
+  outbox(own_).asleep = awake;
+}
+
+void RingLanes::sleep_in(Lanes& other, Duration most) {
+  if (lie_down(on_bell)) other.sleep(most);
+  outbox(own_).asleep = awake;
 }
 
 }  // namespace fdsm

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "client/lanes/lane_bell.h"
 #include "client/lanes/segment.h"
 #include "direct/lanes.h"
 
@@ -28,6 +29,9 @@ class RingLanes final : public Lanes {
   void flush() override;
   void receive(std::vector<Arrival>& arrivals) override;
   void sleep(Duration most) override;
+  /// The same, in lanes whose sleep the bell ends.
+  void sleep_in(Lanes& other, Duration most);
+  [[nodiscard]] const LaneBell& bell() const { return bell_; }
 
  private:
   struct Entry;
@@ -53,9 +57,12 @@ class RingLanes final : public Lanes {
   [[nodiscard]] static Outbox& outbox(const Segment& segment);
   /// Its place in the segment, or zero if there is no room.
   [[nodiscard]] std::uint64_t stage(const Payload& payload);
+  /// Tells the peers how to wake it. False if something has come already.
+  [[nodiscard]] bool lie_down(std::uint32_t how);
   [[nodiscard]] Ring* inbound(Peer& peer) const;
 
   Segment own_;
+  LaneBell bell_{own_.name()};
   std::vector<Peer> peers_;
   std::map<std::pair<const std::byte*, std::size_t>, Buffer> buffers_;
   std::map<std::uint64_t, std::size_t> taken_;  ///< Their sizes, by offset.

@@ -6,7 +6,6 @@
 #include <deque>
 #include <list>
 
-#include "client/connection/file_mark.h"
 #include "system/clock.h"
 #include "wire/buffer.h"
 #include "wire/cipher.h"
@@ -51,23 +50,6 @@ struct alignas(16) RecordHead {
   LaneRecord record;
   std::uint32_t bytes = 0;
   std::uint32_t zeros = 0;  ///< They follow those, and are not sent.
-};
-
-/// No child of fork keeps it, and it is not closed if the number has become the program's.
-class OwnSocket {
- public:
-  explicit OwnSocket(Fd socket) : mark_(socket.release()) {}
-  OwnSocket(const OwnSocket&) = delete;
-  OwnSocket& operator=(const OwnSocket&) = delete;
-  ~OwnSocket() {
-    if (intact()) ::close(fd());
-  }
-  [[nodiscard]] int fd() const { return mark_.fd(); }
-  [[nodiscard]] bool intact() const { return mark_.intact(); }
-
- private:
-  FileMark mark_;
-  KeptFromChildren only_here_{mark_.fd()};
 };
 
 std::unique_ptr<OwnSocket> own_stream(Fd socket) {
@@ -228,7 +210,8 @@ class SocketLane {
 
 class SocketLanes final : public Lanes {
  public:
-  SocketLanes(Fd listener, const LaneAddress& address) : listener_(std::move(listener)), address_(address) {}
+  SocketLanes(Fd listener, const LaneAddress& address, const LaneBell* bell)
+      : listener_(std::move(listener)), address_(address), bell_(bell) {}
 
   [[nodiscard]] LaneAddress address() const override { return address_; }
 
@@ -292,7 +275,10 @@ class SocketLanes final : public Lanes {
     }
     if (most <= Duration{}) return ::poll(wanted_.data(), wanted_.size(), 0);
     const timespec limit = to_timespec(most);
-    return ::ppoll(wanted_.data(), wanted_.size(), &limit, nullptr);
+    if (bell_ != nullptr) wanted_.push_back({.fd = bell_->fd(), .events = POLLIN});
+    const int ready = ::ppoll(wanted_.data(), wanted_.size(), &limit, nullptr);
+    if (bell_ != nullptr && wanted_.back().revents != 0) bell_->hear();
+    return ready;
   }
 
   void take_calls() {
@@ -323,6 +309,7 @@ class SocketLanes final : public Lanes {
 
   OwnSocket listener_;
   LaneAddress address_;
+  const LaneBell* bell_;
   std::deque<SocketLane> lanes_;
   std::vector<Lane> urgent_;  ///< What waits in these has further hops to make.
   std::list<Caller> callers_;
@@ -331,7 +318,7 @@ class SocketLanes final : public Lanes {
 
 }  // namespace
 
-std::unique_ptr<Lanes> make_socket_lanes(const HostAddress& host, LaneAddress base) {
+std::unique_ptr<Lanes> make_socket_lanes(const HostAddress& host, LaneAddress base, const LaneBell* bell) {
   if (host == HostAddress{} || !wire::Cipher::available()) return nullptr;
   const SocketAddress place{Endpoint{host}};
   Fd listener = tcp_socket(place.any.sa_family);
@@ -342,7 +329,7 @@ std::unique_ptr<Lanes> make_socket_lanes(const HostAddress& host, LaneAddress ba
     return nullptr;
   way.end = own_end(listener.get());
   std::memcpy(&base.way[SocketWay::first_word], &way, sizeof way);
-  return std::make_unique<SocketLanes>(std::move(listener), base);
+  return std::make_unique<SocketLanes>(std::move(listener), base, bell);
 }
 
 }  // namespace fdsm
