@@ -3,7 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
-#include "wire/frame.h"
+#include "wire/sealed_frame.h"
 
 namespace fdsm::net {
 namespace {
@@ -158,24 +158,21 @@ Result<> TlsSession::receive(wire::Bytes received, wire::Buffer& plain, wire::Bu
     const auto piece = pieces_.next(input_, piece_size);
     FDSM_TRY(piece);
     if (!*piece) break;
-    const wire::Bytes sealed = wire::payload_of(**piece);
-    if (!theirs_->open(sealed, plain.room(sealed.size()))) return fail("its bytes were changed on their way");
-    plain.extend(sealed.size() - wire::Cipher::tag_size);
+    const auto opened = wire::open_frame(**piece, *theirs_, plain.room((*piece)->size()));
+    if (!opened) return fail("its bytes were changed on their way");
+    plain.extend(opened->size());
   }
   return {};
 }
 
 Result<> TlsSession::encrypt(wire::Bytes plain, wire::Buffer& to_send) {
-  bool sealed = true;
-  for (std::size_t size = 0; sealed && !plain.empty(); plain = plain.subspan(size)) {
+  for (std::size_t size = 0; !plain.empty(); plain = plain.subspan(size)) {
     size = std::min(plain.size(), longest_piece);
-    wire::append_frame(to_send, [&](wire::Buffer& out) {
-      std::byte* const room = out.room(size + wire::Cipher::tag_size);
-      sealed = ours_ && ours_->encrypt(plain.first(size), room) && ours_->seal(room + size);
-      out.extend(size + wire::Cipher::tag_size);
-    });
+    const std::size_t start = to_send.size();
+    if (!ours_ || !wire::add_to_frame(to_send, start, *ours_, plain.first(size)) ||
+        !wire::seal_frame(to_send, start, *ours_))
+      return fail("cannot encrypt: " + take_openssl_error());
   }
-  if (!sealed) return fail("cannot encrypt: " + take_openssl_error());
   return {};
 }
 

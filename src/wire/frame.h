@@ -12,15 +12,24 @@ using FrameLength = std::uint32_t;
 /// The longest messages list one shard's versions. This is room for thousands of each page of the largest.
 inline constexpr std::size_t largest_frame = std::size_t{15} << 28;
 
+inline void begin_frame(Buffer& out) {
+  const FrameLength unknown = 0;
+  out.append(&unknown, sizeof unknown);
+}
+
+/// `start` is the size that `out` had before the frame began.
+inline void end_frame(Buffer& out, std::size_t start) {
+  const auto length = static_cast<FrameLength>(out.size() - start - sizeof(FrameLength));
+  std::memcpy(out.data() + start, &length, sizeof length);
+}
+
 /// Appends one frame, whose payload `fill` appends.
 template <class Fill>
 void append_frame(Buffer& out, Fill&& fill) {
   const std::size_t start = out.size();
-  FrameLength length = 0;
-  out.append(&length, sizeof length);
+  begin_frame(out);
   fill(out);
-  length = static_cast<FrameLength>(out.size() - start - sizeof length);
-  std::memcpy(out.data() + start, &length, sizeof length);
+  end_frame(out, start);
 }
 
 /// For a Splitter: with its length.

@@ -7,8 +7,7 @@
 #include <list>
 
 #include "system/clock.h"
-#include "wire/buffer.h"
-#include "wire/cipher.h"
+#include "wire/sealed_frame.h"
 
 namespace fdsm {
 namespace {
@@ -37,8 +36,6 @@ struct SocketWay {
   }
 };
 static_assert(sizeof(SocketWay) <= sizeof(LaneAddress::way) - 8 * SocketWay::first_word);
-
-using SealedLength = std::uint32_t;
 
 struct LaneHello {
   std::uint64_t name;
@@ -111,24 +108,20 @@ class SocketLane {
 
   void add(const LaneRecord& record, wire::Bytes bytes) {
     if (failed_ || out_.size() + bytes.size() > most_queued) return fail();
-    if (const SealedLength unknown = 0; out_.size() == sealed_) out_.append(&unknown, sizeof unknown);
     const std::size_t zeros = zeros_ending(bytes);
     bytes = bytes.first(bytes.size() - zeros);
     const RecordHead head{record, static_cast<std::uint32_t>(bytes.size()),
                           static_cast<std::uint32_t>(zeros)};
     for (const wire::Bytes part : {wire::Bytes{std::as_bytes(std::span{&head, 1})}, bytes}) {
-      if (!ours_.encrypt(part, out_.room(part.size()))) return fail();
-      out_.extend(part.size());
+      if (!wire::add_to_frame(out_, sealed_, ours_, part)) return fail();
     }
     if (out_.size() - sealed_ >= full_frame) flush();
   }
 
   void flush() {
     if (out_.size() > sealed_) {
-      if (!ours_.seal(out_.room(wire::Cipher::tag_size))) return fail();
-      out_.extend(wire::Cipher::tag_size);
-      const auto length = static_cast<SealedLength>(out_.size() - sealed_ - sizeof(SealedLength));
-      std::memcpy(out_.data() + std::exchange(sealed_, out_.size()), &length, sizeof length);
+      if (!wire::seal_frame(out_, sealed_, ours_)) return fail();
+      sealed_ = out_.size();
       write();
     }
   }
@@ -155,14 +148,15 @@ class SocketLane {
       if (count > 0) in_.extend(static_cast<std::size_t>(count));
       if (std::cmp_less(count, room) || in_.size() > most_queued) break;
     }
-    for (SealedLength length = 0; in_.size() - opened_ >= sizeof length; opened_ += sizeof length + length) {
-      std::memcpy(&length, in_.data() + opened_, sizeof length);
-      if (length > most_queued + full_frame) return fail();
-      if (in_.size() - opened_ - sizeof length < length) return;
-      std::byte* const frame = in_.data() + opened_ + sizeof length;
-      if (!theirs_.open({frame, length}, frame) ||
-          !split({frame, length - wire::Cipher::tag_size}, self, arrivals))
-        return fail();
+    while (true) {
+      const wire::Bytes rest = in_.bytes().subspan(opened_);
+      const std::size_t size = wire::frame_size(rest).value_or(SIZE_MAX);
+      if (size > most_queued + full_frame) return fail();
+      if (size > rest.size()) return;
+      const auto plain =
+          wire::open_frame(rest.first(size), theirs_, in_.data() + opened_ + sizeof(wire::FrameLength));
+      if (!plain || !split(*plain, self, arrivals)) return fail();
+      opened_ += size;
     }
   }
 
