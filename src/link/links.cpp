@@ -140,7 +140,7 @@ void Links::receive(Batch batch) {
   if (context_.host(link.node).lost) return ping(link.node);
 
   if (batch.tip != link.node || (batch.way == Way::relay && routes_.late(link.node)))
-    split_.note_bridge(context_);
+    split_.note_bridge(link.node, context_);
   routes_.take_arrival(batch);
   take_heartbeat(batch, link);
   if (batch.to.incarnation != Incarnation{} && batch.to.incarnation != context_.self.incarnation) {

@@ -2,6 +2,8 @@
 // that may be short of time, and no deputy beyond it can be asked. So the silence of many says little.
 #pragma once
 
+#include <array>
+
 #include "core/context.h"
 
 namespace fdsm {
@@ -14,23 +16,34 @@ class Split {
   void count_silent(std::size_t machines, const Context& context) {
     if (machines >= least_machines) silent_until_ = context.now + leases * context.timing.lease;
   }
-  /// Some node reaches another only through a relay.
-  void note_bridge(const Context& context) { bridged_until_ = context.now + leases * context.timing.lease; }
+  /// That node reaches another only through a relay. In a split, many machines do.
+  void note_bridge(NodeId user, const Context& context) {
+    const std::uint32_t machine = context.host(user).machine;
+    auto* entry = std::ranges::find(bridged_, machine, &Bridged::machine);
+    if (entry == bridged_.end()) entry = std::ranges::min_element(bridged_, {}, &Bridged::until);
+    *entry = {machine, context.now + leases * context.timing.lease};
+  }
 
   /// How long after its lease a node keeps its rights. A split with no bridge earns nothing, and nor does a
   /// node that has been renewed since many were last silent.
   [[nodiscard]] Duration patience(const Context& context, Time renewed_at) const {
     const Duration span = leases * context.timing.lease;
     const bool earned = renewed_at + span <= silent_until_;
-    return earned && context.now < std::min(silent_until_, bridged_until_) ? span : Duration{};
+    const Time bridged_until = std::ranges::min(bridged_, {}, &Bridged::until).until;
+    return earned && context.now < std::min(silent_until_, bridged_until) ? span : Duration{};
   }
 
  private:
   /// So many failures may cost that long.
   static constexpr std::size_t least_machines = 4;
 
+  struct Bridged {
+    std::uint32_t machine = 0;
+    Time until{};
+  };
+
   Time silent_until_{};
-  Time bridged_until_{};
+  std::array<Bridged, least_machines> bridged_;  ///< The latest.
 };
 
 }  // namespace fdsm

@@ -275,6 +275,20 @@ TEST(Cuts, ASplitThatHasHealedAddsNothingToTheNextFailure) {
   EXPECT_TRUE(story.write(reader, 2));
 }
 
+TEST(Cuts, OneHostsRelayDoesNotMakeASplitOfMachinesThatDieTogether) {
+  Story story{66};
+  const std::vector<NodeId> others = story.bystanders();
+  const NodeId relayed = others[11];
+  ASSERT_EQ(story.load(story.map(relayed)), 0U);
+  story.fabric().isolate({relayed});
+  story.fabric().heal_within({relayed, others[12]});
+  story.wait(2 * Story::lease);
+  const auto doomed = std::span{others}.first(6);
+  for (const NodeId node : doomed) ASSERT_TRUE(story.store(story.map(node), 1 + raw(node)));
+  for (const NodeId node : doomed) story.destroy(node);
+  EXPECT_TRUE(story.write(others[13], 100));
+}
+
 // Every host has late peers, and so looks for packet loss.
 TEST(Cuts, ASplitCostsEachHostFewDatagrams) {
   static constexpr std::uint64_t hosts = 13;
