@@ -14,17 +14,27 @@ Ring::Ring(Supervisor& supervisor, const Order& order, std::uint32_t run, Durati
       order_(order),
       run_(run),
       self_(supervisor.site().host()),
-      arrivals_due_(boot_time() + patience),
-      holder_(supervisor, [this](Connection& connection) { return hold_own_lock(connection); }) {}
+      arrivals_due_(boot_time() + patience) {
+  take_own_lock_anew();
+}
+
+void Ring::take_own_lock_anew() {
+  holder_.emplace(supervisor_, [this](Connection& connection) { return hold_own_lock(connection); });
+}
 
 void Ring::follow(const job::JobRecord& record, const Situation& situation) {
+  // Our watcher has had our lock, which a node that was cut off may not know yet. To rejoin on the strength
+  // of it would get us removed again, perhaps with ranks.
+  if (std::exchange(listed_, record.launchers[raw(self_)]) && !listed_ && record.active())
+    take_own_lock_anew();
+
   const std::vector<NodeId> hosts = job::members(record.launchers);
   std::optional<NodeId> next;
   if (!hosts.empty()) {
     const auto after = std::ranges::upper_bound(hosts, self_);
     next = after == hosts.end() ? hosts.front() : *after;
   }
-  if (next == self_ || !record.active() || !record.launchers[raw(self_)]) next.reset();
+  if (next == self_ || !record.active() || !listed_) next.reset();
   if (next != watched_) {
     watched_ = next;
     watcher_.reset();
@@ -33,7 +43,7 @@ void Ring::follow(const job::JobRecord& record, const Situation& situation) {
                        [this, other = *next](Connection& connection) { return watch(connection, other); });
     }
   }
-  holder_.keep_to(situation.up);
+  holder_->keep_to(situation.up);
   if (watcher_) watcher_->keep_to(situation.up);
 }
 

@@ -18,6 +18,7 @@ class Ring {
   [[nodiscard]] bool holds_own_lock() const { return holds_own_lock_; }
 
  private:
+  void take_own_lock_anew();
   job::Tried<> hold_own_lock(Connection& connection);
   job::Tried<> watch(Connection& connection, NodeId other);
   job::Tried<> declare_gone(Connection& connection, NodeId other, std::string_view how);
@@ -28,9 +29,10 @@ class Ring {
   NodeId self_;
   Time arrivals_due_;
   std::atomic<bool> holds_own_lock_ = false;
+  bool listed_ = false;  ///< In the last record.
   std::optional<NodeId> watched_;
   std::optional<Errand> watcher_;
-  Errand holder_;
+  std::optional<Errand> holder_;
 };
 
 }  // namespace fdsm::launch
