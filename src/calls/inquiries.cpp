@@ -20,7 +20,7 @@ void Inquiries::ask(const Inquiry& inquiry, ShardId shard, bool all_keepers) {
   const View& view = directory_.view(shard);
   const msg::Inquire question{shard, inquiry.rewind,
                               inquiry.kind == Inquiry::Kind::spread ? inquiry.began : Time{}};
-  const NodeId first = view.generation != Generation{} ? view.steward.node : view.seats[0].node;
+  const NodeId first = likely_steward(view);
   for (const Seat& seat : view.seats) {
     if (all_keepers || seat.node == first) links_.post(seat.node, question);
   }
@@ -28,16 +28,28 @@ void Inquiries::ask(const Inquiry& inquiry, ShardId shard, bool all_keepers) {
 }
 
 void Inquiries::start(CallId call, const call::Restore& restore) {
+  // One for each group of keepers, whose shards are then its own unless they have moved.
+  const bool large = restore.parts <= 1 && context_.hosts.size() > context_.settings.direct_peers;
+  begin(call, restore, large ? static_cast<std::uint32_t>(context_.settings.founders / keeper_count) : 0);
+}
+
+void Inquiries::begin(CallId call, const call::Restore& restore, std::uint32_t delegates) {
+  std::vector<bool> delegated(delegates);
+  for (std::uint32_t part = 0; part < delegates; ++part) {
+    const auto node = static_cast<NodeId>(part);
+    delegated[part] = !context_.host(node).lost && !links_.silent(links_.peer(node));
+    if (delegated[part]) links_.post(node, msg::InquireShare{restore.rewind, part, delegates});
+  }
   Inquiry& inquiry = inquiries_[call] = {restore.rewind, Inquiry::Kind::restore, context_.now, context_.now};
   for (std::uint64_t shard = restore.part; shard < context_.layout.shards();
        shard += std::max(restore.parts, 1U)) {
     inquiry.unanswered.insert(inquiry.unanswered.end(), static_cast<ShardId>(shard));
-    ask(inquiry, static_cast<ShardId>(shard), false);
+    if (delegates == 0 || !delegated[shard % delegates]) ask(inquiry, static_cast<ShardId>(shard), false);
   }
 }
 
 void Inquiries::start(CallId call, const call::Survey& survey) {
-  start(call, call::Restore{.part = survey.part, .parts = survey.parts});
+  begin(call, {.part = survey.part, .parts = survey.parts}, 0);
   Inquiry& inquiry = inquiries_[call];
   inquiry.surveyed.assign(inquiry.unanswered.begin(), inquiry.unanswered.end());
   inquiry.kind = Inquiry::Kind::survey;
@@ -66,11 +78,17 @@ void Inquiries::ask_again() {
 
 void Inquiries::cancel(CallId call) { inquiries_.erase(call); }
 
-void Inquiries::on(Peer from, const msg::Standing& standing) {
+void Inquiries::on(Peer /*from*/, const msg::Serving& serving) {
   for (auto& [call, inquiry] : inquiries_) {
-    if (!inquiry.unanswered.contains(standing.shard) ||
-        std::max(standing.view.rewind.number, standing.skipped) < inquiry.rewind.number)
-      continue;
+    if (inquiry.kind != Inquiry::Kind::restore || serving.restore < inquiry.rewind.number) continue;
+    for (const ShardId shard : serving.shards) inquiry.unanswered.erase(shard);
+  }
+}
+
+void Inquiries::on(Peer from, const msg::Standing& standing) {
+  delegated_.take(standing);
+  for (auto& [call, inquiry] : inquiries_) {
+    if (!inquiry.unanswered.contains(standing.shard) || standing.restore() < inquiry.rewind.number) continue;
     switch (inquiry.kind) {
       case Inquiry::Kind::restore:
         inquiry.unanswered.erase(standing.shard);
@@ -122,12 +140,15 @@ void Inquiries::take_witness(Inquiry& inquiry, Peer from, const msg::Standing& s
 }
 
 void Inquiries::tick() {
+  delegated_.tick();
   for (auto& [call, inquiry] : inquiries_) {
     for (const ShardId shard : inquiry.surveyed) {
       if (finder_.may_be_lost(shard) && !finder_.canvass(shard))
         inquiry.limit = inquiry.began + 2 * context_.lease_over(3);
     }
-    if (context_.now - inquiry.asked_at < repeat_after(context_.lease_over(6), inquiry.unanswered.size()))
+    const Duration grace = inquiry.kind == Inquiry::Kind::restore ? context_.grace / 4 : Duration{};
+    if (context_.now - inquiry.asked_at <
+        repeat_after(context_.lease_over(6), inquiry.unanswered.size()) + grace)
       continue;
     // A spread troubles the shards only if some node has not answered at once.
     if (inquiry.kind == Inquiry::Kind::spread && inquiry.asked_at == inquiry.began) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "calls/delegated_inquiries.h"
 #include "keeping/finder.h"
 #include "link/links.h"
 
@@ -22,6 +23,8 @@ class Inquiries {
   void cancel(CallId call);
   void on(Peer from, const msg::Standing& standing);
   void on(Peer from, const msg::Awaiting& awaiting);
+  void on(Peer from, const msg::InquireShare& share) { delegated_.begin(from.node, share); }
+  void on(Peer from, const msg::Serving& serving);
   void tick();
   [[nodiscard]] std::vector<std::pair<CallId, Answer>> take_finished();
 
@@ -46,6 +49,8 @@ class Inquiries {
     std::vector<ShardId> concerned;  ///< As in call::Spread.
   };
 
+  /// The first so many nodes each ask a share of the shards, unless they are silent.
+  void begin(CallId call, const call::Restore& restore, std::uint32_t delegates);
   void ask(const Inquiry& inquiry, ShardId shard, bool all_keepers);
   void take_survey_answer(Inquiry& inquiry, Peer from, const msg::Standing& standing);
   void take_witness(Inquiry& inquiry, Peer from, const msg::Standing& standing) const;
@@ -59,6 +64,7 @@ class Inquiries {
   Directory& directory_;
   Finder& finder_;
   std::map<CallId, Inquiry> inquiries_;
+  DelegatedInquiries delegated_{context_, links_, directory_};
 };
 
 }  // namespace fdsm

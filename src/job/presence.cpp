@@ -49,8 +49,13 @@ Result<Fd> show_presence_here(const std::filesystem::path& folder, std::uint32_t
 
 LockName presence_lock(std::uint32_t run, NodeId host) {
   constexpr std::uint32_t runs_told_apart = 1 << 16;
-  return {LockSpace::control,
-          static_cast<std::uint32_t>((1 + run % runs_told_apart) * most_nodes + raw(host))};
+  // A host also waits for the next one's lock. On the same page, that takes no lease from five more keepers.
+  constexpr std::size_t neighbours = 8;
+  constexpr std::size_t pages = Layout::control_lock_pages;
+  static_assert(most_nodes % (neighbours * pages) == 0);
+  const std::size_t stretch = raw(host) / neighbours;
+  const std::size_t place = (stretch / pages * neighbours + raw(host) % neighbours) * pages + stretch % pages;
+  return {LockSpace::control, static_cast<std::uint32_t>((1 + run % runs_told_apart) * most_nodes + place)};
 }
 
 Timeout lock_patience(const Connection& connection) {

@@ -359,11 +359,8 @@ void Steward::drive(ShardId shard, Watch& watch) {
   watch.reset->advance(keeper_.find(shard)->shelf,
                        mending_.contains(shard) ? concurrent_mendings / mending_.size() : 0);
   if (!opened && watch.reset->phase() == Reset::Phase::open && watch.reset->moved_a_seat()) {
-    unannounced_.insert(shard);
+    announcer_.announce(shard, !watch.seating);
     watch.spread_at = Time{};
-    // Ranks fill their shards all at once, and each announcement costs a packet for every host.
-    announce_at_ =
-        std::min(announce_at_, context_.now + (watch.seating ? 2 * context_.settings.lease : Duration{}));
   }
   if (const auto obstacle = watch.reset->obstacle()) make_known(*obstacle, watch);
   if (watch.reset->phase() == Reset::Phase::abandoned) watch.reset.reset();
@@ -403,17 +400,7 @@ void Steward::advance() {
     // A reset that has just opened has yet to tell this node's own keeper.
     if (!was_running) consider(shard, *kept, watch);
   }
-  if (context_.now >= announce_at_) announce();
-}
-
-void Steward::announce() {
-  announce_at_ = never;
-  for (const ShardId shard : std::exchange(unannounced_, {})) {
-    for (std::size_t node = 0; node < context_.hosts.size(); ++node) {
-      if (static_cast<NodeId>(node) != context_.self.node)
-        links_.post(static_cast<NodeId>(node), msg::Opened{shard, directory_.view(shard)});
-    }
-  }
+  announcer_.advance();
 }
 
 void Steward::tick() {

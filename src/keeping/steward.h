@@ -1,6 +1,7 @@
 // Decides when a shard needs a reset and whether this keeper should run it.
 #pragma once
 
+#include "keeping/announcer.h"
 #include "keeping/homing.h"
 #include "keeping/keeper.h"
 #include "keeping/reset.h"
@@ -15,6 +16,7 @@ class Steward {
 
   void on(Peer from, const msg::Complain& complaint);
   void on(Peer from, const msg::Inquire& inquiry);
+  void on(Peer /*from*/, const msg::Announce& news) { announcer_.on(news); }
   void on(Peer from, const msg::Skip& skip);
   void on(Peer from, const msg::Skipped& answer);
   void on(Peer from, const msg::Recalled& recalled);
@@ -71,8 +73,6 @@ class Steward {
   [[nodiscard]] bool my_turn(ShardId shard, const KeptShard& kept, const Watch& watch) const;
   void drive(ShardId shard, Watch& watch);
   void make_known(const msg::Awaiting& obstacle, Watch& watch);
-  /// Tells every host of the seats that have moved.
-  void announce();
   void want(ShardId shard, const Rewind& restore);
   Reset* reset_of(ShardId shard);
 
@@ -88,8 +88,7 @@ class Steward {
   ShardId last_looked_at_{};
   boost::container::flat_set<ShardId> running_;  ///< Resets that have not opened.
   boost::container::flat_set<ShardId> mending_;  ///< Open shards whose turn it is to copy.
-  boost::container::flat_set<ShardId> unannounced_;
-  Time announce_at_ = never;
+  Announcer announcer_{context_, links_, directory_};
   Time probed_at_{};
   bool warned_of_divergence_ = false;
 };

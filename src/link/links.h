@@ -241,6 +241,8 @@ class Links {
 
   // watch.cpp
   [[nodiscard]] bool wanted(const Link& link) const;
+  /// No timer concerns it until it is used again.
+  [[nodiscard]] bool idle(const Link& link) const;
   /// For how long this node has had reason to expect a sign of life.
   [[nodiscard]] Duration missed_for(const Link& link) const;
   /// Asks a witness about a leap of the cluster's clock. With none left, it counts as a standstill.
@@ -281,6 +283,7 @@ class Links {
   bool disowned_ = false;
   Time last_turn_;
   Time consulted_at_{};
+  Time slept_at_{};            ///< When idle links were last put to sleep.
   Duration slowest_deputy_{};  ///< Lately.
   std::optional<Incarnation> successor_;
   std::optional<Duration> missed_time_;

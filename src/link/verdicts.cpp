@@ -125,7 +125,7 @@ std::vector<std::pair<Peer, const Message*>> Links::stranded() const {
   std::vector<std::pair<Peer, const Message*>> messages;
   const Time now = context_.now;
   const Timing& timing = context_.timing;
-  for (const Link& link : links_.all()) {
+  for (const Link& link : links_.awake()) {
     const Time since = link.lease.waiting_since();
     if (since == never || now - since < timing.stranded + grace(link)) continue;
     for (const NumberedChannel::Entry& numbered : link.numbered.under_way() | std::views::reverse) {

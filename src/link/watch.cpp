@@ -90,7 +90,7 @@ void Links::examine_short_stop() {
 
 std::vector<Links::Link*> Links::ration(std::size_t most, auto due, auto last) {
   std::vector<Link*> links;
-  for (Link& link : links_.all()) {
+  for (Link& link : links_.awake()) {
     if (&link != &self_ && due(link)) links.push_back(&link);
   }
   if (!rounds_.active() || links.size() <= most) return links;
@@ -113,7 +113,7 @@ void Links::tick() {
   std::size_t peers = 0;
   boost::container::flat_set<std::uint32_t> silent_machines;
   context_.counters.deputies_unheard = 0;
-  for (Link& link : links_.all()) {
+  for (Link& link : links_.awake()) {
     if (&link == &self_) continue;
     if (link.complaint_put_off) complain(link);
     routes_.set_grace(link.node, grace(link));
@@ -127,7 +127,7 @@ void Links::tick() {
     if (link.patience.awaits_answer() && silence > context_.timing.fading &&
         silence < Split::leases * context_.timing.lease)
       silent_machines.insert(context_.host(link.node).machine);
-    if (now - link.lease.sent_at() < context_.timing.lease) ++peers;
+    if (now - link.lease.sent_at() < context_.timing.lease && !rounds_.adjacent(link.node)) ++peers;
     link.unconfirmed.forget_before(now - context_.timing.interest - grace(link));
   }
   rounds_.count_peers(peers);
@@ -137,9 +137,19 @@ void Links::tick() {
   const auto needs_a_way = [&](NodeId node) { return wanted(link(node)) || !link(node).unconfirmed.empty(); };
   for (const NodeId node : routes_.tick(needs_a_way)) schedule(link(node));
   // A link that is about to search waits for the outcome.
-  for (Link& link : links_.all()) {
+  for (Link& link : links_.awake()) {
     if (!link.listed) recover(link);
   }
+  if (now - slept_at_ < context_.timing.lease) return;
+  slept_at_ = now;
+  links_.put_to_sleep([&](const Link& link) { return idle(link); });
+  routes_.put_idle_to_sleep();
+}
+
+bool Links::idle(const Link& link) const {
+  const Duration quiet = context_.now - std::max(link.lease.sent_at(), link.lease.heard_at());
+  return quiet > Split::leases * context_.timing.lease && link.lease.waiting_since() == never &&
+         !wanted(link) && !link.owed && !link.tenant && !link.complaint_put_off && link.unconfirmed.empty();
 }
 
 void Links::look_after_tenant(Link& link) {
@@ -206,7 +216,7 @@ void Links::consult_deputies() {
 
 void Links::look_for_loss() {
   std::vector<PacketLoss::Contact> contacts;
-  for (const Link& link : links_.all()) {
+  for (const Link& link : links_.awake()) {
     const Time heard_at = link.lease.heard_at();
     if (heard_at == Time{} || context_.now - heard_at > 4 * context_.timing.lease ||
         context_.same_machine(link.node))

@@ -12,6 +12,7 @@ void Rounds::follow_hosts() {
   distant_.resize(hosts);
   for (std::size_t node = 0; node < hosts; ++node)
     distant_[node] = hosts > direct && !in_line(context_.self.node, static_cast<NodeId>(node));
+  all_distant_ = static_cast<std::size_t>(std::ranges::count(distant_, 1));
 }
 
 Duration Rounds::gap(Duration round_trip) const {

@@ -17,8 +17,11 @@ class Rounds {
   /// Call it when the host list has changed.
   void follow_hosts();
 
-  /// Call it at every tick, with the number of peers that need heartbeats.
-  void count_peers(std::size_t peers) { active_ = peers > context_.settings.direct_peers; }
+  /// Call it at every tick, with the number of peers that need heartbeats and are not adjacent. Rounds make
+  /// peers of all that are, and would never end if those counted.
+  void count_peers(std::size_t distant) {
+    active_ = distant * (distant_.size() - 1) > context_.settings.direct_peers * all_distant_;
+  }
   [[nodiscard]] bool active() const { return active_; }
   /// This machine could afford a connection from each of its nodes to every other node.
   [[nodiscard]] bool roomy() const { return roomy_; }
@@ -53,6 +56,7 @@ class Rounds {
   Context& context_;
   std::uint32_t width_ = 1;
   std::vector<std::uint8_t> distant_;  ///< By node. Ticks ask it of every peer, many times.
+  std::size_t all_distant_ = 0;
   bool active_ = false;
   bool roomy_ = false;
   Time next_round_{};

@@ -16,9 +16,9 @@ Way reverse(Way way) { return way == Way::row ? Way::column : way == Way::column
 }  // namespace
 
 Route& Routes::route(NodeId peer) {
-  if (Route* known = routes_.find(peer)) return *known;
+  const bool known = routes_.find(peer) != nullptr;
   Route& route = routes_.obtain(peer, peer);
-  if (context_.now < wary_until_) route.doubted = route.next_number;
+  if (!known && context_.now < wary_until_) route.doubted = route.next_number;
   return route;
 }
 
@@ -249,7 +249,7 @@ bool Routes::abandoned(NodeId peer, Way way) {
 
 std::vector<NodeId> Routes::hops() {
   std::vector<NodeId> nodes;
-  for (Route& route : routes_.all()) {
+  for (Route& route : routes_.awake()) {
     if (std::exchange(route.is_hop, false)) nodes.push_back(route.peer);
   }
   return nodes;

@@ -64,6 +64,8 @@ class Routes {
   void forgive(Duration gap);
   /// Returns those of the `wanted` peers that need a batch now, to go on with a search.
   [[nodiscard]] std::vector<NodeId> tick(const std::function<bool(NodeId)>& wanted);
+  /// Ticks then pass over them.
+  void put_idle_to_sleep();
 
   /// Another way is in better shape, so what went by this one should go again.
   [[nodiscard]] bool abandoned(NodeId peer, Way way);

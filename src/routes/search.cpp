@@ -45,7 +45,7 @@ std::vector<NodeId> Routes::tick(const std::function<bool(NodeId)>& wanted) {
   std::vector<Route*> due;
   std::optional<std::uint32_t> lost_machine;
   bool several_lost = false;
-  for (Route& route : routes_.all()) {
+  for (Route& route : routes_.awake()) {
     const Time since = lost_since(route);
     if (since == never) {
       route.search.tried = 0;
@@ -198,7 +198,18 @@ void Routes::take_answer(const DeputyAnswer& answer) {
   scouts_rest_until_ = context_.now + 2 * context_.timing.lease;
 }
 
+void Routes::put_idle_to_sleep() {
+  const Time long_ago = context_.now - remembered_leases * context_.timing.lease;
+  const auto unused = [&](const Trail& trail) { return trail.asked == 0 && trail.sent_at < long_ago; };
+  routes_.put_to_sleep([&](const Route& route) {
+    return route.heard_at < long_ago && !route.is_hop && std::ranges::all_of(route.trails, unused);
+  });
+}
+
 void Routes::review_neighbours() {
+  neighbours_answer_ =
+      std::ranges::none_of(routes_.awake(), [&](const Route& route) { return doubtful(route.peer); });
+  if (neighbours_answer_) return;
   std::size_t neighbours = 0;
   std::size_t silent = 0;
   for (const Route& route : routes_.all()) {
@@ -214,7 +225,7 @@ void Routes::review_detours() {
   const Timing& timing = context_.timing;
   std::size_t peers = 0;
   std::size_t detours = 0;
-  for (Route& route : routes_.all()) {
+  for (Route& route : routes_.awake()) {
     // A relay that only ran in a race says nothing about the next cut.
     if (route[Way::direct].echoed >= route[Way::relay].sent) route.relay.reset();
     if (route.heard_at == Time{} || now - route.heard_at > timing.silence) continue;

@@ -24,6 +24,29 @@ struct Standing {
   Time spread{};                 ///< As in the question.
   std::vector<PageId> copyless;  ///< From the steward, as in Health.
   std::uint32_t skipped = 0;  ///< The restore that was asked about, if the shard is as that would leave it.
+
+  /// The last that it has run or skipped.
+  [[nodiscard]] std::uint32_t restore() const { return std::max(view.rewind.number, skipped); }
+};
+
+/// To a delegate: inquire of every shard whose number leaves `part` when divided by `parts`.
+struct InquireShare {
+  Rewind rewind;
+  std::uint32_t part = 0;
+  std::uint32_t parts = 1;
+};
+
+/// From a delegate: these have answered, and have run or skipped that restore.
+struct Serving {
+  std::uint32_t restore = 0;
+  std::vector<ShardId> shards;
+};
+
+/// A seat has moved. Tell your column.
+struct Announce {
+  ShardId shard{};
+  View view;
+  bool urgent = false;
 };
 
 /// From a steward whose reset cannot go on, because of those hosts.
@@ -96,6 +119,6 @@ struct Recollected {
 };
 
 using Inquiries = boost::mp11::mp_list<Inquire, Standing, Awaiting, Ended, HostNames, Seek, Found, Stocktake,
-                                       Stock, Recollect, Recollected>;
+                                       Stock, Recollect, Recollected, InquireShare, Serving, Announce>;
 
 }  // namespace fdsm::msg
