@@ -79,6 +79,13 @@ int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) {
   return code;
 }
 
+int fdsm_step(fdsm_t* dsm, uint64_t step) {
+  const int code = real<decltype(fdsm_step)>("fdsm_step")(dsm, step);
+  note("stepped", step);
+  while (must_stay(step)) ::usleep(2000);
+  return code;
+}
+
 int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
   note("restore", 0);
   const int code = real<decltype(fdsm_restore)>("fdsm_restore")(dsm, step);

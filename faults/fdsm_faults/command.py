@@ -17,7 +17,7 @@ from fdsm_rig.system import Skipped, Violation, adopt_orphans, isolate
 from .cluster import Cluster, Setup
 from .history import NEVER, BadHistory, read_histories
 from .job import Job
-from .scenarios import load, ocean, soak, staged, timed
+from .scenarios import load, ocean, soak, staged, step_soak, timed
 from .trial import Trial
 from .verdict import judge
 
@@ -35,7 +35,7 @@ SCENARIOS: dict[str, Scenario] = {
         ),
         *(timed.bounded_wait, timed.thaw, timed.wrong_mtu, timed.bridge),
         *(staged.pairs, staged.former_owner, staged.paused_locks, staged.three_keepers, staged.most_gone),
-        *(ocean.ocean, soak.soak, soak.ocean_soak),
+        *(ocean.ocean, soak.soak, soak.ocean_soak, step_soak.ocean_step_soak),
     )
 }
 PASSED, FAILED, BAD_INPUT, SKIPPED = 0, 1, 2, 77
@@ -138,7 +138,7 @@ def parser() -> argparse.ArgumentParser:
         "run",
         help="play scenarios, each on a new cluster on this machine",
         formatter_class=argparse.RawDescriptionHelpFormatter,
-        epilog="scenarios:\n" + "".join(f"  {name:14}{s.__doc__}\n" for name, s in SCENARIOS.items()),
+        epilog="scenarios:\n" + "".join(f"  {name:16}{s.__doc__}\n" for name, s in SCENARIOS.items()),
     )
     running.set_defaults(action=run)
     add = running.add_argument

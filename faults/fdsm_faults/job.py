@@ -17,6 +17,7 @@ class Job(Cluster):
         super().__init__(setup, folder)
         self.ranks = setup.nodes - 1
         self.command: list[Word] = []
+        self.options: list[Word] = ["--no-lending"] if setup.no_lending else []
         self.output = folder / "job.log"
         self._gate, self._events, self.trap = folder / "gate", folder / "events", folder / "trap"
         self._events.touch()
@@ -37,8 +38,7 @@ class Job(Cluster):
                 "FDSM_PACER_EVENTS": self._events,
                 "FDSM_PACER_TRAP": self.trap,
             }
-            lending = ["--no-lending"] if self.setup.no_lending else []
-            job: list[Word] = ["-n", self.ranks, *lending, "--continue", "--", *self.command]
+            job: list[Word] = ["-n", self.ranks, *self.options, "--continue", "--", *self.command]
             environment = {name: str(path) for name, path in pacer.items()}
             self.running[node] = self.launch(node, self.output, *job, env=environment)
 
@@ -77,7 +77,7 @@ class Job(Cluster):
         draft.replace(self._gate)
 
     def events(self) -> list[tuple[str, int]]:
-        """Rank 0's notes: checkpoint, saving, saved, trapped, restore and restored, each with a step."""
+        """Rank 0's notes, with steps: checkpoint, saving, saved, trapped, stepped, restore and restored."""
         with self._events.open("rb") as file:
             file.seek(self._bytes_read)
             lines = file.read().split(b"\n")[:-1]

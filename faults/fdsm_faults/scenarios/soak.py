@@ -34,12 +34,12 @@ def readings(trial: Trial) -> Readings:
     return {pid: Counter({name: p.do("counter", name) for name in COUNTERS}) for pid, p in puppets.items()}
 
 
-def growths(rows: list[Row]) -> list[str]:
+def growths(rows: list[Row], limits: dict[str, tuple[float, float]]) -> list[str]:
     """What did not stay flat. Times are left to the reader, as they depend on what else the machine does."""
     if len(rows) < FEWEST_ROUNDS_JUDGED:
         return []
     third, found = len(rows) // 3, []
-    for name, (over_second, over_first) in GROWTH.items():
+    for name, (over_second, over_first) in limits.items():
         first, second, last = (
             statistics.median(row[name] for row in part)
             for part in (rows[:third], rows[third:-third], rows[-third:])
@@ -47,6 +47,13 @@ def growths(rows: list[Row]) -> list[str]:
         if last > second * over_second or last > first * over_first:
             found.append(f"{name} grew from {first:.2f} through {second:.2f} to {last:.2f}")
     return found
+
+
+def append(rows: list[Row], row: Row) -> None:
+    if not rows:
+        print(*(f"{name:>10}" for name in row))
+    print(*(f"{value:10.2f}" if isinstance(value, float) else f"{value:10}" for value in row.values()))
+    rows.append(row)
 
 
 class Chart:
@@ -73,10 +80,7 @@ class Chart:
             "most_MB": max(now["rss_bytes"] for now in after.values()) / 1e6,
             "disk_MB": sum(file.stat().st_blocks * 512 for file in cluster.dir.glob("node-*/data/log")) / 1e6,
         }
-        if not self.rows:
-            print(*(f"{name:>10}" for name in row))
-        print(*(f"{value:10.2f}" if isinstance(value, float) else f"{value:10}" for value in row.values()))
-        self.rows.append(row)
+        append(self.rows, row)
 
 
 def soak(trial: Trial) -> None:
@@ -101,7 +105,7 @@ def soak(trial: Trial) -> None:
         chart.add(before, calm, {"operations": trial.verdict.kinds.total(), **figures, "max_ms": waits[-1]})
         recorders.complete("clear", [ELDER])
         recorders.forget()
-    trial.verdict.violations += growths(chart.rows)
+    trial.verdict.violations += growths(chart.rows, GROWTH)
 
 
 def reach(job: Job, step: int) -> float:
@@ -149,4 +153,4 @@ def ocean_soak(trial: Trial) -> None:
         if time.monotonic() - chart.began > trial.setup.seconds:
             break
     finish(job, steps + 1, serial)
-    trial.verdict.violations += growths(chart.rows)
+    trial.verdict.violations += growths(chart.rows, GROWTH)
