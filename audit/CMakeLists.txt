@@ -1,6 +1,6 @@
 # What `fdsm-recorder audit` runs.
 add_library(fdsm_audit_workloads STATIC commands.cpp load.cpp job.cpp stencil.cpp tiles.cpp race.cpp
-  rumour.cpp onlookers.cpp rewind.cpp arrays.cpp)
+  rumour.cpp onlookers.cpp rewind.cpp arrays.cpp steps.cpp)
 target_include_directories(fdsm_audit_workloads PRIVATE ${PROJECT_SOURCE_DIR}/faults/recorder)
 target_link_libraries(fdsm_audit_workloads PRIVATE fdsm Threads::Threads ${CMAKE_DL_LIBS})
 

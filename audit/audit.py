@@ -26,13 +26,15 @@ SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk
              "job-disk-unlent", "stencil-disk-unlent", "race-disk-unlent", "tiles-disk-six-unlent",
              "arrays-disk", "arrays-disk-unlent", "load-disk-varied", "race-disk-varied",
              "rumour-disk", "rumour-memory", "rumour-disk-local", "rumour-disk-tight", "rumour-disk-doubled",
-             "rumour-disk-sparse", "rumour-disk-varied", "rumour-disk-unlent", "rumour-disk-unrestored")
+             "rumour-disk-sparse", "rumour-disk-varied", "rumour-disk-unlent", "rumour-disk-unrestored",
+             "steps-disk", "steps-memory", "steps-disk-local", "steps-disk-paired", "steps-disk-unlent")
 # These run only when named.
 LARGE = ("load-memory-crowd", "load-memory-packed", "load-memory-gateways", "stencil-disk-racks",
-         "race-memory-watched")
+         "race-memory-watched", "steps-disk-gateways")
 # See sabotage.cpp.
 SABOTAGE = ("barrier", "wait", "step", "proof", "unpack", "unmap", "start", "write", "lock", "cache",
-            "sum", "refresh", "leftover", "recut", "get", "put", "repeat", "doubt", "load", "join")
+            "sum", "refresh", "leftover", "recut", "get", "put", "repeat", "doubt", "load", "join",
+            "due", "hook", "protect", "keep", "late", "seldom", "stop", "glance")
 BUGS = Path(__file__).resolve().parents[1] / "tests/protocol/mutants/bugs"
 CHECKING_SECONDS = 200
 # A scenario's packets and processes cannot leave its namespaces. The shell reaps orphans there.

@@ -4,12 +4,14 @@
 import argparse
 import gc
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 
 import history as h
 from history import Fault, Op
-from jobs import FAILING, SPARING, check_job
+from jobs import FAILING, SPARING, STOPPING, check_job
 from report import Promise, Report
+from restarts import check_restarts
 from safety import ISOLATING, Safety
 from timing import check_outsiders, check_timing
 
@@ -17,7 +19,8 @@ RELEVANT = {Promise.NEVER_STALE: ISOLATING, Promise.IN_TURN: (),
             Promise.POWER_CUT: ("stop-all",), Promise.CORRUPT: ("corrupt", "fill"),
             Promise.HOSTS: ("retire",), Promise.UPGRADE: ("upgrade",), Promise.REJOIN: SPARING,
             Promise.UNFINISHED: FAILING, Promise.ASKED: FAILING, Promise.VERDICT: FAILING, Promise.FAMILY: (),
-            Promise.LOADED: ("reload",), Promise.JOINED: ("join",), Promise.FORGET: ("forget",)}
+            Promise.LOADED: ("reload",), Promise.JOINED: ("join",), Promise.FORGET: ("forget",),
+            Promise.CLEAN_STOP: (*STOPPING, "drain"), Promise.UNARCHIVE: ("lose-disks", "branch")}
 
 
 def count_faults(report: Report, faults: list[Fault]) -> None:
@@ -33,6 +36,7 @@ def check(ops: list[Op], faults: list[Fault] | None, skew_us: float = 0, complet
         check_job(ops, faults or [], report)
         if faults is not None:
             check_outsiders(ops, faults, skew_us, report)
+            check_restarts(ops, faults, report)
     else:
         Safety(ops, faults or [], complete, report).check()
         if faults is not None:
@@ -45,12 +49,13 @@ def check(ops: list[Op], faults: list[Fault] | None, skew_us: float = 0, complet
     return report
 
 
-def check_files(paths: list[Path], faults: list[Fault] | None, skew_us: float, complete: bool) -> Report:
+def check_files(paths: list[Path], faults: list[Fault] | None, skew_us: float, complete: bool,
+                notes: Sequence[Op] = ()) -> Report:
     gc.disable()  # It would keep scanning the records, which all stay in use.
     ops = [op for path in paths for op in h.read_history(path, skew_us)]
     if not ops:
         raise ValueError("the histories are empty")
-    return check(ops, faults, skew_us, complete)
+    return check([*ops, *notes], faults, skew_us, complete)
 
 
 def main() -> int:
@@ -59,10 +64,13 @@ def main() -> int:
     parser.add_argument("--skew-ms", type=float, default=0, help="the most that any two clocks differ")
     parser.add_argument("--faults", type=Path, help="JSON lines of kind, nodes, start and end (microseconds)")
     parser.add_argument("--incomplete", action="store_true", help="some histories were lost with their hosts")
+    parser.add_argument("--new-run", type=float, action="append", default=[], metavar="UNIX_SECONDS",
+                        help="when a job was started again after all its launchers had gone")
     options = parser.parse_args()
+    runs = [Op(h.NEW_RUN, 0, 0, start * h.SECOND, start * h.SECOND) for start in options.new_run]
     try:
         faults = h.read_faults(options.faults) if options.faults else None
-        report = check_files(options.histories, faults, options.skew_ms * 1000, not options.incomplete)
+        report = check_files(options.histories, faults, options.skew_ms * 1000, not options.incomplete, runs)
     except (OSError, ValueError) as error:
         parser.error(str(error))
     print(report.markdown())

@@ -15,6 +15,7 @@ from fdsm_rig.layout import Layout
 from fdsm_rig.network import Network
 from fdsm_rig.system import IS_ROOT, Process, Word, attempt, eventually, kill, require, run, send
 from history import LAYOUT, NEW_RUN, OK, SECOND, grouped
+from steps import MAX_LOST_SECONDS
 
 STAMPED = ("race", "rumour")  # See stamps.py.
 ON_IMAGES = ("load", *STAMPED, "rewind", "arrays")  # Their hosts get file systems of their own.
@@ -41,6 +42,7 @@ class Cluster(Hosts):
         self.is_wrapped = self.is_varied and workload in STAMPED
         if variant:
             self.environment[f"FDSM_AUDIT_{variant.upper()}"] = "1"
+        self.archive = folder / "archive"
         self.notes = count()
         self.programs: dict[int, Process] = {}
         self.onlookers: dict[int, Process] = {}
@@ -119,6 +121,9 @@ class Cluster(Hosts):
             eventually(has_come, "the job took a checkpoint")
 
     def launch_job(self, node: int, *options: Word) -> Process:
+        if self.workload == "steps":
+            options += ("--max-lost", f"{MAX_LOST_SECONDS}s", "--stop-on", "USR1",
+                        "--archive", self.archive, "--archive-every", "3s")
         return self.launch(node, self.log(f"host-{node}"), "-n", self.ranks, *options,
                            *self.lending_options(), "--no-bind", "--", *self.program())
 

@@ -55,7 +55,15 @@ enum class Kind : std::uint8_t {
   detach,
   wait,
   straying,
-  unreleased
+  unreleased,
+  step,
+  due,
+  chosen,
+  declare,
+  variables,
+  kept_file,
+  strips,
+  glance
 };
 
 constexpr std::uint8_t no_answer = 255;

@@ -23,14 +23,16 @@ IN_DOUBT = (UNKNOWN, NO_ANSWER)
 (READ, LOAD, WRITE, STORE, ADD, SWAP, PROCESSOR_ADD, SYNC, LOCK, UNLOCK, QUIT, ENDED, SWEEP, BARRIER,
  CHECKPOINT, RESTORE, STATE, INTRUSION, ROUND, IMAGE, INHERITED, ESCAPE, CHECKPOINT_START, CHECKPOINT_WAIT,
  SURVEY, INSPECT_BY_CALL, INSPECT_BY_LOAD, MEDDLING, COLLECTIVE, HALO, RECUT, NAMED, REPEATED, PEEK,
- DETACH, WAIT, STRAYING, UNRELEASED,
+ DETACH, WAIT, STRAYING, UNRELEASED, STEP, DUE, CHOSEN, DECLARE, VARIABLES, KEPT_FILE, STRIPS, GLANCE,
  # The rest are what the audit itself did or saw.
- LONE_RESTORE, NEW_RUN, NO_LENDING, NO_RESTORE, FINISHED, LEFT_ALONE) = range(1, 45)
+ LONE_RESTORE, NEW_RUN, NO_LENDING, NO_RESTORE, FINISHED, LEFT_ALONE, CLEAN_STOP, FROM_ARCHIVE) = range(1, 55)
 Kind = IntEnum("Kind", "read load write store add swap processor_add sync lock unlock quit ended sweep "
                        "barrier checkpoint restore state intrusion round image inherited escape "
                        "checkpoint_start checkpoint_wait survey inspect_by_call inspect_by_load meddling "
                        "collective halo recut named repeated peek detach wait straying unreleased "
-                       "lone_restore new_run no_lending no_restore finished left_alone")
+                       "step due chosen declare variables kept_file strips glance "
+                       "lone_restore new_run no_lending no_restore finished left_alone "
+                       "clean_stop from_archive")
 CHECKPOINTS = (CHECKPOINT, CHECKPOINT_START)
 READS = (READ, LOAD, SWEEP)
 SAVING = (WRITE, ADD, SWAP, SYNC, UNLOCK)

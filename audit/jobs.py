@@ -1,6 +1,8 @@
 """Checks of the job that checkpoints and restores. A record's key is its rank."""
 
 import math
+from bisect import bisect
+from collections.abc import Callable
 from dataclasses import replace
 
 import history as h
@@ -8,19 +10,24 @@ from history import Fault, Op
 from report import Promise, Report
 from safety import highest_before
 from stamps import Stamps
+from steps import check_steps, saved_by_steps
 
 # See aftermath.py.
 FAILING = ("fail-abandoned", "fail-by-exit", "fail-in-the-dark", "fail-by-restarts", "fail-unrestored",
            "fail-apart", "fail-early")
 MOVING = ("resize", "reload", "solo", "join")  # See moves.py.
+STOPPING = ("stop-by-command", "stop-by-signal")
+ERRANDS = (*STOPPING, "drain", "branch", "lose-disks")  # See errands.py.
 # After these a job may have been given up, or closed by the last release.
 OPENING = ("upgrade", *FAILING, *MOVING)
-ENDING = ("stop-all", "abandon", "forget", *OPENING)  # They end every launcher. A job is then resumed.
+# These end every launcher. A job is then resumed.
+ENDING = ("stop-all", "abandon", "forget", "lose-disks", *STOPPING, *OPENING)
 SPARING = ("kill-spares", "wipe-spares", "cut-spares")  # They strike only hosts that have no rank.
 SETTLING = 2 * h.SECOND  # No fault follows another this soon.
 COMPARED = {h.SURVEY: Promise.RESTORE, h.COLLECTIVE: Promise.COLLECTIVES, h.HALO: Promise.TILES,
             h.RECUT: Promise.RECUT, h.NAMED: Promise.NAMED, h.REPEATED: Promise.REPEATED,
-            h.UNRELEASED: Promise.UNRELEASED}
+            h.UNRELEASED: Promise.UNRELEASED, h.VARIABLES: Promise.VARIABLES,
+            h.KEPT_FILE: Promise.KEPT_FILES, h.STRIPS: Promise.STRIPS}
 DYING = h.SECOND / 2  # The ranks are dead by then, and their hosts stay down for longer.
 
 
@@ -53,12 +60,20 @@ def check_intrusions(ops: list[Op], faults: list[Fault], report: Report) -> None
 
 
 def saved_checkpoints(ops: list[Op]) -> list[Op]:
-    """Each proves that the step in its value was saved by its end. The jobs take one at every step."""
+    """Each proves that the step in its value was saved by its end. Jobs that start one do so each step."""
     answered = [op for op in ops if op.code == h.OK]
-    telling = (h.CHECKPOINT, h.CHECKPOINT_WAIT, h.RESTORE, h.LONE_RESTORE)
-    return [*(op for op in answered if op.kind in telling),
+    telling = (h.CHECKPOINT, h.CHECKPOINT_WAIT, h.RESTORE, h.LONE_RESTORE, h.FROM_ARCHIVE)
+    return [*(op for op in answered if op.kind in telling), *saved_by_steps(ops),
             *(replace(op, value=op.value - 1) for op in answered if op.kind == h.CHECKPOINT_START),
             *(replace(op, value=op.extra) for op in answered if op.kind == h.IMAGE and op.value == 0)]
+
+
+def last_saved(ops: list[Op]) -> Callable[[float], Op | None]:
+    """The furthest checkpoint by a given time. The loss of every disk leaves only the archive's."""
+    losses = sorted(op.start for op in ops if op.kind == h.FROM_ARCHIVE)
+    saved = h.grouped(saved_checkpoints(ops), lambda op: bisect(losses, op.start))
+    furthest = [highest_before(saved.get(age, []), lambda op: op.value) for age in range(len(losses) + 1)]
+    return lambda time: furthest[bisect(losses, time)](time)
 
 
 def check_rejoins(ops: list[Op], faults: list[Fault], report: Report) -> None:
@@ -71,13 +86,15 @@ def check_rejoins(ops: list[Op], faults: list[Fault], report: Report) -> None:
 def check_job(ops: list[Op], faults: list[Fault], report: Report) -> None:
     check_intrusions(ops, faults, report)
     check_rejoins(ops, faults, report)
+    check_steps(ops, faults, report)
     if any(op.kind == h.STORE for op in ops):
         Stamps(ops, report).check()
     upgraded = min((fault.start + DYING for fault in faults if fault.kind == "upgrade"), default=math.inf)
     later = h.grouped((op for op in ops if op.kind == h.ROUND and op.start > upgraded), lambda op: op.key)
     openings = {min(rounds, key=lambda op: op.start) for rounds in later.values()}
-    checkpoints = [op for op in ops if op.kind in h.CHECKPOINTS]
-    last_kept = highest_before(saved_checkpoints(ops), lambda op: op.value)
+    checkpoints = [op for op in ops if op.kind in (*h.CHECKPOINTS, h.CHOSEN)]
+    last_kept = last_saved(ops)
+    archived = {op.value for op in ops if op.kind == h.FROM_ARCHIVE}
     takers = h.grouped(checkpoints, lambda op: op.value)
     for op in ops:
         if op.kind == h.PEEK and op.code == h.OK:
@@ -101,8 +118,8 @@ def check_job(ops: list[Op], faults: list[Fault], report: Report) -> None:
             kept = last_kept(op.start)
             attempts = h.grouped((call for call in takers.get(op.value, []) if call.start < op.end),
                                  lambda call: call.process)
-            possible = op.value == 0 or any(len({call.key for call in calls}) == calls[0].extra
-                                            for calls in attempts.values())
+            possible = op.value in (0, *archived) or any(len({call.key for call in calls}) == calls[0].extra
+                                                         for calls in attempts.values())
             report.expect(Promise.RESTORE, possible and (not kept or op.value >= kept.value),
                           "restored the wrong step", op, kept)
 

@@ -72,18 +72,48 @@ void look_on(History& history, const Cells& cells, const char* socket, Habit hab
   }
 }
 
-}  // namespace
+// It is seldom enough for the ranks to go back to passing the page themselves.
+void glance_on(History& history, const char* socket, Habit habit) {
+  std::mt19937_64 random(now_us());
+  const Outsider self(socket, habit == Habit::loads);
+  for (int code = FDSM_OK; code == FDSM_OK;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(random() % 2000));
+    const unsigned rank = random() % 5;
+    const std::uint64_t word = strip_in_steps(rank);
+    code = history.call(Kind::glance, rank, 0, [&](Record& record) -> int {
+      if (habit == Habit::reads) return fdsm_read(self.dsm, word * 8, &record.value, 8);
+      record.value = std::atomic_ref(self.words[word]).load();
+      return FDSM_OK;
+    });
+  }
+}
 
-int onlook(History& history, const Cells& cells, const char* socket, const std::string& stop) {
-  std::map<Habit, pid_t> children{{Habit::loads, 0}, {Habit::reads, 0}, {Habit::waits, 0}};
+// Has a child for each habit until `stop` exists, and records those that a signal ends.
+template <class Action>
+int keep_children(History& history, std::initializer_list<Habit> habits, const std::string& stop,
+                  Action action) {
+  std::map<Habit, pid_t> children;
   for (; !std::filesystem::exists(stop); std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
-    for (auto& child : children) {
-      if (child.second == 0 || waitpid(child.second, nullptr, WNOHANG) != 0) {
-        child.second = in_child([&] { look_on(history, cells, socket, child.first); });
-      }
+    for (const Habit habit : habits) {
+      int status = 0;
+      if (children.contains(habit) && waitpid(children[habit], &status, WNOHANG) == 0) continue;
+      if (WIFSIGNALED(status)) History::end(history.begin(Kind::ended, 0, WTERMSIG(status)), FDSM_OK);
+      children[habit] = in_child([&] { action(habit); });
     }
   }
   return 0;
+}
+
+}  // namespace
+
+int glance(History& history, const char* socket, const std::string& stop) {
+  return keep_children(history, {Habit::loads, Habit::reads}, stop,
+                       [&](Habit habit) { glance_on(history, socket, habit); });
+}
+
+int onlook(History& history, const Cells& cells, const char* socket, const std::string& stop) {
+  return keep_children(history, {Habit::loads, Habit::reads, Habit::waits}, stop,
+                       [&](Habit habit) { look_on(history, cells, socket, habit); });
 }
 
 // If it is killed or hangs, its last record has no answer, which counts as a refusal.

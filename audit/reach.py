@@ -8,7 +8,8 @@ SHOWN = ("resets", "replacements", "copies_reclaimed", "grants_without_bytes", "
          "bundles_combined", "saves_hedged", "messages_enclosed", "batches_relayed", "bytes_sent",
          "versions_lent", "debts_excused", "firm_reads", "pages_regained", "versions_written_off",
          "writers_seated", "pages_pushed", "pages_in_runs", "grantors_asked", "relays_within_machines",
-         "batches_as_gateway", "early_saves", "bulk_waits", "pages_adopted")
+         "batches_as_gateway", "early_saves", "bulk_waits", "pages_adopted", "pages_imported",
+         "board_meetings", "roll_calls", "meetings_recovered", "steps_chosen", "resets_skipped", "fences")
 
 
 class Reach:

@@ -21,13 +21,16 @@ bool breaks(std::string_view what) {
   return chosen != nullptr && chosen == what;
 }
 
+bool passes_over(uint64_t step) { return breaks("seldom") && step > 500; }
+
 template <class Function>
 Function* real(Function* /*ours*/, const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
-// `fdsm load` does nothing, or `fdsm join` ends with 0 whatever has happened.
+// `fdsm load` does nothing, or `fdsm join` or `run` ends with 0 whatever has happened.
 [[gnu::constructor]] void break_command(int count, char** words) {
+  if (count >= 2 && breaks("stop") && std::string_view(words[1]) == "run") std::atexit([] { _exit(0); });
   if (count < 2 || !breaks(words[1])) return;
   if (breaks("load") && std::string_view(words[0]).ends_with("/fdsm")) _exit(0);
   if (breaks("join")) std::atexit([] { _exit(0); });
@@ -52,6 +55,37 @@ int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) {
   return breaks("start") ? fdsm_barrier(dsm) : real(fdsm_checkpoint_start, __func__)(dsm, step);
 }
 
+// A checkpoint gets the number of the step before, or is not taken.
+int fdsm_step(fdsm_t* dsm, uint64_t step) {
+  if (passes_over(step)) return FDSM_OK;
+  return real(fdsm_step, __func__)(dsm, breaks("late") ? step - 1 : step);
+}
+
+int fdsm_checkpoint_due(fdsm_t* dsm, uint64_t step, int* due) {
+  *due = 0;
+  if (passes_over(step)) return FDSM_OK;
+  const int code = real(fdsm_checkpoint_due, __func__)(dsm, breaks("late") ? step - 1 : step, due);
+  if (breaks("due")) *due = 0;
+  return code;
+}
+
+int fdsm_before_checkpoint(fdsm_t* dsm, int (*function)(void*), void* argument) {
+  return breaks("hook") && fdsm_rank(dsm) == 1
+             ? FDSM_OK
+             : real(fdsm_before_checkpoint, __func__)(dsm, function, argument);
+}
+
+// A variable that has moved is still taken from its first place.
+int fdsm_protect(fdsm_t* dsm, const char* name, void* pointer, size_t bytes) {
+  static std::map<std::string, void*> first;
+  return real(fdsm_protect, __func__)(
+      dsm, name, breaks("protect") ? first.emplace(name, pointer).first->second : pointer, bytes);
+}
+
+int fdsm_keep_file(fdsm_t* dsm, const char* path) {
+  return breaks("keep") ? FDSM_OK : real(fdsm_keep_file, __func__)(dsm, path);
+}
+
 // The block's first 32 pages outlast a restore that the program asks for.
 int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
   static unsigned calls = 0;
@@ -68,7 +102,7 @@ int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
 // The last bit of a sum differs, as it would in another order.
 int fdsm_allreduce(fdsm_t* dsm, void* values, size_t count, int type, int op) {
   const int code = real(fdsm_allreduce, __func__)(dsm, values, count, type, op);
-  if (breaks("sum") && type == FDSM_FLOAT64) *static_cast<unsigned char*>(values) ^= 1;
+  if (breaks("sum") && (type == FDSM_FLOAT64 || op == FDSM_SUM)) *static_cast<unsigned char*>(values) ^= 1;
   return code;
 }
 
@@ -119,10 +153,11 @@ int fdsm_write(fdsm_t* dsm, uint64_t offset, const void* from, size_t bytes) {
   return FDSM_OK;
 }
 
-// A read that fails gives what the last one of that word gave.
+// A read that fails, or any read, gives what the last one of that word gave.
 int fdsm_read(fdsm_t* dsm, uint64_t offset, void* to, size_t bytes) {
   static thread_local std::map<uint64_t, uint64_t> last;
   const int code = real(fdsm_read, __func__)(dsm, offset, to, bytes);
+  if (breaks("glance") && bytes == 8 && code == FDSM_OK) std::swap(last[offset], *static_cast<uint64_t*>(to));
   if (!breaks("cache") || bytes != 8 || (code != FDSM_OK && !last.contains(offset))) return code;
   if (code == FDSM_OK) std::memcpy(&last[offset], to, bytes);
   std::memcpy(to, &last[offset], bytes);

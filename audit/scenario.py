@@ -12,10 +12,11 @@ from pathlib import Path
 from aftermath import Aftermath
 from check import check_files, count_faults
 from cluster import STAMPED, Cluster
+from errands import Errands
 from fdsm_rig.layout import Layout
 from fdsm_rig.system import IS_ROOT, Process, eventually, kill, send, starved
 from history import CHECKPOINTS, NO_LENDING, NO_RESTORE, SECOND, Fault, read_history
-from jobs import ENDING, FAILING, MOVING, OPENING, SPARING
+from jobs import ENDING, ERRANDS, FAILING, MOVING, OPENING, SPARING
 from moves import Moves
 from reach import Reach
 from report import Promise, Report
@@ -24,7 +25,8 @@ LAYOUTS = {"apart": Layout(7, 1), "local": Layout(1, 7), "crowd": Layout(72, 1, 
            "packed": Layout(1, 72, thinning=8), "racks": Layout(7, 10, ranks=50),
            "six": Layout(7, 1, ranks=6), "tight": Layout(7, 1, memory="1M"), "watched": Layout(40, 1),
            "snug": Layout(7, 1, memory="4M"), "doubled": Layout(7, 1, ranks=11),
-           "sparse": Layout(12, 1, ranks=3), "gateways": Layout(26, 3, thinning=8, singly=True)}
+           "sparse": Layout(12, 1, ranks=3), "gateways": Layout(26, 3, thinning=8, singly=True),
+           "paired": Layout(6, 2, ranks=8)}
 VARIANTS = ("unlent", "varied", "unrestored")
 # These take five hosts that have no rank, and no disk. Some shards stop while all the ranks' nodes are well.
 LAPSING = {"pause-keepers": "pause-node", "split-keepers": "split", "kill-keepers": "kill-node"}
@@ -35,7 +37,8 @@ VICTIMS = {"kill-client": 2, "pause-client": 2, "kill": 2, "wipe": 2, "roll-back
            "kill-and-copy": 2, "starve": 1, "starve-and-cut": 1, "wipe-in-turn": 6, "kill-twice": 2,
            "mute-and-kill": 1, "roll": 7, "fray": 1, "stay-away": 2, "kill-in-restart": 2,
            "relapse": 2, "abandon": 2, "kill-in-checkpoint": 2, "stand-still": 2,
-           **dict.fromkeys([*FAILING, *SPARING, *MOVING], 2), **dict.fromkeys(LAPSING, 5)}
+           **dict.fromkeys([*FAILING, *SPARING, *MOVING], 2), **dict.fromkeys(LAPSING, 5),
+           **dict.fromkeys(ERRANDS, 1)}
 LOSING = ("kill", "wipe", "roll-back", "pause-and-kill", "stop-all", "corrupt", "retire", "fill",
           "wipe-in-turn", "mute-and-kill", "roll", "upgrade", "stay-away", "kill-in-restart", "forget",
           "kill-one")
@@ -48,6 +51,7 @@ CUTTING = ("cut", "deafen", "cut-link", "split", "cut-three", "starve-and-cut", 
 ROLLING_BACK = ("roll-back", "stop-all")
 QUIET_SECONDS, FINALE_SECONDS, GRACE_SECONDS, REPLACE_SECONDS = 5, 20, 15, 10
 RELEASED = ("load", "job", "stencil")  # The workloads that the last release can run.
+DUMPED = ("stencil", "tiles", "race", "arrays", "steps")
 EARLIER = 100  # Added to the nodes' numbers in the load before an upgrade, which keeps its values apart.
 
 
@@ -66,6 +70,7 @@ class Scenario:
         self.report, self.reach = Report(), Reach()
         self.aftermath = Aftermath(self.cluster, self.report, self.chance)
         self.moves = Moves(self.aftermath, self.chance)
+        self.errands = Errands(self.cluster, self.report, self.chance)
 
     def run(self, allowed: list[str], released: Path | None) -> Report:
         cluster = self.cluster
@@ -100,9 +105,15 @@ class Scenario:
             cluster.await_pulse()
             for node in self.nodes[::2]:
                 cluster.record("peek", node, f"peek-{node}", cluster.folder / "stop")
+        if cluster.workload == "steps":
+            cluster.await_pulse()
+            for node in self.nodes[:7:2]:
+                cluster.onlookers[node] = cluster.record("glance", node, f"glance-{node}",
+                                                         cluster.folder / "stop")
         self.harm(allowed)
         self.reach.add(cluster.counters())
         self.finish()
+        self.errands.check_copies()
         histories = sorted(cluster.folder.glob("*.history"))
         report = check_files(histories, self.faults, 0, True)
         report.operations += self.report.operations
@@ -160,6 +171,7 @@ class Scenario:
         if not self.cluster.restores:  # Any loss of a rank ends it.
             possible |= {kind: False for kind in VICTIMS if kind not in FAILING}
         possible |= dict.fromkeys(MOVING, self.cluster.workload == "arrays")
+        possible |= dict.fromkeys(ERRANDS, self.cluster.workload == "steps")
         if self.layout.singly:
             possible |= dict.fromkeys(CUTTING, False)
         if self.layout.machines == 1:  # And a job's only launcher restarts every node, or dies with them all.
@@ -189,8 +201,8 @@ class Scenario:
 
     def shuffled(self, kinds: list[str]) -> list[str]:
         """The last comes first. Where a job is moved, every other fault does that."""
-        moves = [kind for kind in kinds if kind in MOVING]
-        rest = [kind for kind in kinds if kind not in MOVING]
+        moves = [kind for kind in kinds if kind in (*MOVING, *ERRANDS)]
+        rest = [kind for kind in kinds if kind not in moves]
         rest = self.chance.sample(rest, len(rest))
         return [kind for pair in zip(cycle(rest), moves * len(rest)) for kind in pair] or rest + moves
 
@@ -222,8 +234,11 @@ class Scenario:
             self.note("snapshot", nodes, start)
             time.sleep(2)
         harm = LAPSING.get(kind, kind.removesuffix("-spares"))
+        self.errands.check_copies()
+        if cluster.workload == "steps":  # Long enough for habits, and to lose more work than is allowed.
+            time.sleep(self.chance.uniform(0, 4))
         dump, frozen = None, []
-        if cluster.workload in ("stencil", "tiles", "race", "arrays") and kind not in OPENING:
+        if cluster.workload in DUMPED and kind not in (*OPENING, "lose-disks"):
             dump = cluster.dump(f"dump-{len(self.faults)}")
             # It would keep a disk from being unmounted.
             if cluster.workload == "race" and (harm not in LOSING or not cluster.disks):
@@ -234,6 +249,8 @@ class Scenario:
             self.aftermath.fail(kind, nodes)
         elif kind in MOVING:
             self.moves.make(kind, nodes)
+        elif kind in ERRANDS:
+            self.errands.run(kind, nodes)
         elif kind == "relapse":
             self.relapse(nodes)
         elif kind == "kill-in-checkpoint":

@@ -41,10 +41,16 @@ def outsider(node: int, time: float, kind: int, value: int = 0) -> Op:
     return replace(op(node, time, kind, value, key=0), process=0)
 
 
+def offer(number: int, time: float, step: int, taken: int) -> Op:
+    return replace(rank(number, time, h.STEP, step), extra=taken)
+
+
 OVERWRITTEN = [op(0, 1, h.WRITE, 7), op(0, 2, h.WRITE, 8)]
 HELD = [op(0, 1, h.LOCK, key=0), op(0, 2, h.READ, key=GUARDED)]
 STARTED = [rank(0, 0, h.RESTORE), rank(1, 0, h.RESTORE)]
 KEPT = [*STARTED, rank(0, 1, h.CHECKPOINT, 1), rank(1, 1, h.CHECKPOINT, 1)]
+STEPPED = [*STARTED, *(call for time, step in ((1, 5), (3, 9)) for number in (0, 1)
+                       for call in (offer(number, time, step, 1), rank(number, time, h.CHOSEN, step)))]
 # Attempt 1 stores to cell 0 on node 0: once for checkpoint 1, and once after it.
 CHECKPOINTED, LENT = 1 << 48 | 1 << 8 | FINAL_TICK, 1 << 48 | 2 << 8
 RACE = [rank(0, 0, h.RESTORE), neighbour(0, h.RESTORE), rank(0, 0.5, h.STORE, CHECKPOINTED),
@@ -333,6 +339,46 @@ class Planted(unittest.TestCase):
                    [fault("starve", 1, 3)])
         self.plant(Promise.LOAD_ALONE, [], op(1, 2, h.ENDED, signal.SIGKILL),
                    op(0, 2, h.ENDED, signal.SIGKILL), [fault("cut", 1, 3)])
+
+    def test_ranks_differ_about_a_step(self) -> None:
+        for kind in (h.STEP, h.DUE):
+            self.plant(Promise.CHOSEN, [*STARTED, offer(0, 1, 5, 1)], replace(offer(1, 1, 5, 1), kind=kind),
+                       replace(offer(1, 1, 5, 0), kind=kind))
+
+    def test_restore_of_a_step_that_was_not_chosen_or_is_superseded(self) -> None:
+        for step in (0, 7):
+            self.misread(Promise.RESTORE, STEPPED, replace(rank(0, 9, h.RESTORE, 5), process=2), step)
+
+    def test_private_state_or_a_strip_is_wrong(self) -> None:
+        for kind, promise in ((h.VARIABLES, Promise.VARIABLES), (h.KEPT_FILE, Promise.KEPT_FILES),
+                              (h.STRIPS, Promise.STRIPS)):
+            self.misread(promise, STARTED, rank(0, 1, kind), 1)
+
+    def test_outsider_gets_an_old_strip(self) -> None:
+        for old in (1 << 48 | 78 << 20, 80 << 20):
+            self.misread(Promise.GLANCE, [*STEPPED, offer(0, 5, 12, 1)],
+                         outsider(2, 2, h.GLANCE, 1 << 48 | 80 << 20), old)
+
+    def test_clean_stop_loses_steps(self) -> None:
+        stop = replace(outsider(0, 2, h.CLEAN_STOP), end=10 * h.SECOND)
+        self.misread(Promise.CLEAN_STOP, [*STEPPED, stop], replace(rank(0, 9, h.RESTORE, 9), process=2), 5)
+
+    def test_only_the_loss_of_every_disk_goes_back_to_the_archive(self) -> None:
+        before = [*STEPPED, rank(0, 4, h.CHECKPOINT_WAIT, 9), replace(rank(0, 9, h.RESTORE, 5), process=2)]
+        self.misread(Promise.RESTORE, before, outsider(0, 6, h.FROM_ARCHIVE, 5), 9)
+        self.plant(Promise.RESTORE, before, outsider(0, 6, h.FROM_ARCHIVE, 5), outsider(0, 6, h.NEW_RUN))
+
+    def test_too_much_work_is_undone(self) -> None:
+        before = [*STEPPED, offer(0, 4, 10, 0), replace(rank(0, 11, h.RESTORE, 9), process=2)]
+        self.plant(Promise.MAX_LOST, before, offer(0, 6, 11, 0), offer(0, 8, 11, 0), [fault("kill", 9, 12)])
+
+    def test_job_restarts_without_cause(self) -> None:
+        faults = [fault("pause-client", 3, 5), fault("kill", 9, 12)]
+        self.plant(Promise.NEEDLESS, KEPT, replace(rank(0, 10, h.RESTORE, 1), process=2), RESTARTED, faults)
+
+    def test_outsider_is_ended_without_cause(self) -> None:
+        self.plant(Promise.LOAD_ALONE, KEPT, outsider(1, 2, h.ENDED), outsider(2, 2, h.ENDED),
+                   [fault("cut", 1, 3)])
 
     def test_skew_excuses_only_what_it_covers(self) -> None:
         with tempfile.TemporaryDirectory() as folder:

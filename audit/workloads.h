@@ -36,6 +36,14 @@ Finding check_cube(std::span<const std::uint64_t> cells);
 int peek(History& history, const char* socket, const std::string& stop);
 // One rank of a job that tries its steps in ever new ways, until FOLDER/stop exists. It needs 256M.
 int rewinder(History& history, const std::string& folder);
+// One rank of a job with `fdsm_step`, protected variables and kept files, until FOLDER/stop exists.
+int steps(History& history, const std::string& folder);
+// How many words of a block are not that job's at that step.
+std::uint64_t wrong_in_steps(std::span<const std::uint64_t> block, std::uint64_t step);
+// A word that this rank of it passes to a neighbour.
+std::uint64_t strip_in_steps(unsigned rank);
+// Loads and reads such words from outside now and then, until `stop` exists.
+int glance(History& history, const char* socket, const std::string& stop);
 // One of five ranks that race, until FOLDER/stop exists. If FOLDER/fail does, one exits with 3.
 int race(History& history, const std::string& folder);
 // The same, on three or more ranks that seldom touch a cell. They do not restore while FOLDER/dawdle exists.

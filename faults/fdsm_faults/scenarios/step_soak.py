@@ -45,7 +45,7 @@ def megabytes_of_files(folder: Path) -> list[float]:
 def calm_step_ms(job: Job) -> float:
     """Without the time in `fdsm_step`, where the pacer holds rank 0."""
     steps = re.findall(r"time=\S+ ocean=(\S+) ice=(\S+) waiting=(\S+)", job.output.read_text())
-    calm = steps[-(LEGS_A_ROUND - FIRST_CALM_LEG) * STEPS_A_LEG :]
+    calm = steps[-(LEGS_A_ROUND - FIRST_CALM_LEG) * STEPS_A_LEG:]
     return 1000 * statistics.median(sum(map(float, parts)) for parts in calm)
 
 
