@@ -16,7 +16,7 @@ void DelegatedInquiries::ask(ShardId shard, const Share& share) {
 }
 
 void DelegatedInquiries::begin(NodeId asker, const msg::InquireShare& share) {
-  Share& begun = shares_[asker] = {share.rewind, context_.now};
+  Share& begun = shares_[asker] = {share.rewind, context_.now, context_.now};
   for (std::uint64_t shard = share.part; shard < context_.layout.shards(); shard += std::max(share.parts, 1U))
     ask(*begun.unanswered.insert(static_cast<ShardId>(shard)).first, begun);
 }
@@ -35,9 +35,17 @@ void DelegatedInquiries::report(NodeId asker, Share& share) {
 }
 
 void DelegatedInquiries::tick() {
-  for (auto& [asker, share] : shares_) report(asker, share);
+  for (auto& [asker, share] : shares_) {
+    report(asker, share);
+    if (context_.now - share.asked_at < context_.timing.resend + context_.grace / 4) continue;
+    share.asked_at = context_.now;
+    for (const ShardId shard : share.unanswered) {
+      for (const Seat& seat : directory_.view(shard).seats)
+        links_.post(seat.node, msg::Inquire{shard, share.rewind});
+    }
+  }
   std::erase_if(shares_, [&](const auto& entry) {
-    return context_.now - entry.second.began > context_.timing.interest + context_.grace;
+    return context_.now - entry.second.began > context_.timing.lease + context_.grace;
   });
 }
 

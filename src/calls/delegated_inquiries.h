@@ -1,5 +1,5 @@
-// Asks some shards about a restore on behalf of a node that would otherwise ask thousands. Nothing is
-// repeated here: that node asks for itself about whichever are late.
+// Asks some shards about a restore on behalf of a node that would otherwise ask thousands. It gives up after
+// a lease, when that node asks for itself.
 #pragma once
 
 #include <map>
@@ -27,6 +27,7 @@ class DelegatedInquiries {
   struct Share {
     Rewind rewind;
     Time began{};
+    Time asked_at{};
     std::set<ShardId> unanswered;
     std::vector<ShardId> unreported;
   };

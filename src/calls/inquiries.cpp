@@ -41,6 +41,7 @@ void Inquiries::begin(CallId call, const call::Restore& restore, std::uint32_t d
     if (delegated[part]) links_.post(node, msg::InquireShare{restore.rewind, part, delegates});
   }
   Inquiry& inquiry = inquiries_[call] = {restore.rewind, Inquiry::Kind::restore, context_.now, context_.now};
+  inquiry.delegates = delegates;
   for (std::uint64_t shard = restore.part; shard < context_.layout.shards();
        shard += std::max(restore.parts, 1U)) {
     inquiry.unanswered.insert(inquiry.unanswered.end(), static_cast<ShardId>(shard));
@@ -68,6 +69,12 @@ void Inquiries::start(CallId call, const call::Spread& spread) {
     if (context_.hosts[index].lost) continue;
     links_.ping(*inquiry.unheard.insert(static_cast<NodeId>(index)).first);
   }
+}
+
+bool Inquiries::left_to_delegate(const Inquiry& inquiry, ShardId shard) const {
+  return inquiry.delegates != 0 &&
+         context_.now - inquiry.began < context_.timing.lease + context_.grace / 4 &&
+         links_.answered_since(static_cast<NodeId>(raw(shard) % inquiry.delegates), inquiry.began);
 }
 
 void Inquiries::ask_again() {
@@ -164,7 +171,8 @@ void Inquiries::tick() {
       if (passed && inquiry.unanswered.empty() && inquiry.kind == Inquiry::Kind::spread)
         inquiry.limit = context_.now + context_.lease_with_drift();
     }
-    for (const ShardId shard : inquiry.unanswered) ask(inquiry, shard, true);
+    for (const ShardId shard : inquiry.unanswered)
+      left_to_delegate(inquiry, shard) ? finder_.seek(shard) : ask(inquiry, shard, true);
     for (const NodeId node : inquiry.unheard) {
       links_.ping(node);
       // Pings alone would go on through a dead courier, and a healthy keeper would pass for missing.

@@ -47,10 +47,12 @@ class Inquiries {
     /// For a spread: the keepers of each view that have heard.
     std::map<std::pair<ShardId, Generation>, std::set<NodeId>> witnesses;
     std::vector<ShardId> concerned;  ///< As in call::Spread.
+    std::uint32_t delegates = 0;
   };
 
   /// The first so many nodes each ask a share of the shards, unless they are silent.
   void begin(CallId call, const call::Restore& restore, std::uint32_t delegates);
+  [[nodiscard]] bool left_to_delegate(const Inquiry& inquiry, ShardId shard) const;
   void ask(const Inquiry& inquiry, ShardId shard, bool all_keepers);
   void take_survey_answer(Inquiry& inquiry, Peer from, const msg::Standing& standing);
   void take_witness(Inquiry& inquiry, Peer from, const msg::Standing& standing) const;
