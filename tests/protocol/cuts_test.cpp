@@ -1,6 +1,7 @@
 // Networks that are broken in part.
 #include <random>
 
+#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -205,11 +206,12 @@ Task store_in_every_shard(Process& process, std::uint64_t writer, std::uint64_t 
 }
 
 // Every host misses many peers at once, and those of the smaller part all answer each other's scouts.
-TEST(Cuts, SearchesOfALargeSplitDoNotFloodItsOnlyBridge) {
+// Returns the longest queue, and how many leases lapsed.
+std::pair<Duration, std::uint64_t> split_with_one_bridge(std::uint32_t packets_a_second) {
   constexpr std::uint64_t seed = 2;
   constexpr std::uint64_t shards = 8;
   Story story{132, seed, shards};
-  Uplinks& uplinks = story.fabric().limit({.packets_a_second = 30'000});
+  Uplinks& uplinks = story.fabric().limit({.packets_a_second = packets_a_second});
   std::mt19937 random{seed};
   std::vector<NodeId> hosts;
   for (const Machine& machine : story.cluster().machines()) hosts.push_back(machine.id());
@@ -225,8 +227,18 @@ TEST(Cuts, SearchesOfALargeSplitDoNotFloodItsOnlyBridge) {
   group.insert(hosts.back());
   story.fabric().heal_within(group);
   story.wait(2 * Story::bound);
-  EXPECT_LE(uplinks.take_totals().longest_queue / 1ms, Story::lease / 5 / 1ms);
-  EXPECT_EQ(story.cluster().total(&Counters::lapses), 0U);
+  return {uplinks.take_totals().longest_queue, story.cluster().total(&Counters::lapses)};
+}
+
+TEST(Cuts, SearchesOfALargeSplitDoNotFloodItsOnlyBridge) {
+  const auto [queue, lapses] = split_with_one_bridge(30'000);
+  EXPECT_LE(queue / 1ms, Story::lease / 5 / 1ms);
+  EXPECT_EQ(lapses, 0U);
+}
+
+TEST(Cuts, ASlowBridgeIsNotFloodedEither) {
+  const auto [queue, lapses] = split_with_one_bridge(3'000);
+  KNOWN_ISSUE("slow-bridge-is-flooded", lapses == 0);
 }
 
 TEST(Cuts, ALargeSplitEndsNoWriterWhenItsBridgeIsThenStarved) {

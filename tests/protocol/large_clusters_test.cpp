@@ -1,4 +1,5 @@
 // Control traffic that must not grow with the cluster.
+#include "../support/known_issue.h"
 #include "keeping/directory.h"
 #include "story.h"
 
@@ -70,6 +71,37 @@ TEST_F(LargeCluster, EveryHostHearsOfASeatThatHasMoved) {
   story.wait(Settings{}.replace_after + 2 * Story::lease);
   told.erase(leaver);
   EXPECT_EQ(told.size(), hosts - 1U);
+}
+
+/// As launchers do.
+void read_job_record_everywhere(Story& story) {
+  const call::Read read{story.cluster().layout().control_page(0)};
+  for (const Machine& machine : story.cluster().machines())
+    ASSERT_EQ(story.outcome(story.attach(machine.id()).call(read)), Outcome::ok);
+  story.wait(Story::lease);
+}
+
+TEST(JobRecordsKeepers, SendNoMoreHeartbeatsThanInASmallCluster) {
+  Story story{100};
+  read_job_record_everywhere(story);
+  const Counters& counters = story.host(story.keepers()[1]).engine().counters();
+  const std::uint64_t before = counters.heartbeats_sent + counters.heartbeats_enclosed;
+  story.wait(3s);
+  KNOWN_ISSUE("record-keepers-answer-all",
+              (counters.heartbeats_sent + counters.heartbeats_enclosed - before) / 3 <= 256);
+}
+
+TEST(JobRecordsKeepers, HaveAtMostThreeTimesTheMeanOfARestoresMessages) {
+  constexpr std::uint64_t hosts = 100;
+  Story story{hosts, 1, hosts};
+  read_job_record_everywhere(story);
+  const Counters& stewards = story.host(story.view().steward.node).engine().counters();
+  const std::uint64_t its_before = stewards.messages_sent;
+  const std::uint64_t all_before = story.cluster().total(&Counters::messages_sent);
+  ASSERT_EQ(story.outcome(story.attach(NodeId{hosts - 1}).call(call::Restore{{.number = 1}})), Outcome::ok);
+  read_job_record_everywhere(story);
+  const std::uint64_t mean = (story.cluster().total(&Counters::messages_sent) - all_before) / hosts;
+  KNOWN_ISSUE("record-steward-recalls-all", stewards.messages_sent - its_before <= 3 * mean);
 }
 
 }  // namespace

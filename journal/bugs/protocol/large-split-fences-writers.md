@@ -96,3 +96,6 @@ A keeper that misses four machines, deputies and all, and has lately seen a rela
 Plain overload also makes machines late, which is why the second was not kept. A third form took a keeper's own overload for a bridge. At a load of 150 it lost 6 of 120 on four cores and 9 on three, and was not kept.
 
 So this is **still open**. Rounds that fail have made 8,000 to 50,000 dials, against about 4,000. A lead that was not followed: a node with grace never becomes wary, and so passes no tip on.
+
+One host's relay used to count as a bridge, so four machines that really died then cost four more leases. Now four machines must have used or recommended a relay (`Cuts.OneHostsRelayDoesNotMakeASplit*`).
+The real split was not measured again. `Cuts.ASlowBridgeIsNotFloodedEither` is the simulated flood, and is expected to fail.
