@@ -21,6 +21,12 @@ if(TARGET fdsm::fortran AND MPI_C_FOUND)
     add_executable(example-mpi-shallow mpi_shallow.f90)
     target_link_libraries(example-mpi-shallow PRIVATE fdsm::fortran MPI::MPI_Fortran)
     target_compile_options(example-mpi-shallow PRIVATE $<$<Fortran_COMPILER_ID:GNU>:-std=gnu>) # For COMMON.
+    set(shallow ${CMAKE_CURRENT_SOURCE_DIR}/mpi_shallow.f90)
+    add_custom_command(OUTPUT unprotected.f90 COMMAND grep -v "! added$" ${shallow} > unprotected.f90
+                       DEPENDS ${shallow} VERBATIM)
+    add_executable(example-unprotected-shallow ${CMAKE_CURRENT_BINARY_DIR}/unprotected.f90)
+    target_link_libraries(example-unprotected-shallow PRIVATE MPI::MPI_Fortran)
+    target_compile_options(example-unprotected-shallow PRIVATE $<$<Fortran_COMPILER_ID:GNU>:-std=gnu>)
   endif()
 endif()
 install(FILES histogram.cpp false_sharing.c mpi_heat.c mpi_shallow.f90 tiled_heat.c tiled_heat.f90 wave.f90 life.py

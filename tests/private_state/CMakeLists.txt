@@ -14,13 +14,6 @@ endif()
 fdsm_user_test(private_state.output test_output.py)
 # Open MPI leaks by design, which a sanitizer would report.
 if(TARGET example-mpi-shallow)
-  set(example ${PROJECT_SOURCE_DIR}/examples/mpi_shallow.f90)
-  add_custom_command(OUTPUT unprotected.f90 COMMAND grep -v "! added$" ${example} > unprotected.f90
-                     DEPENDS ${example} VERBATIM)
-  find_package(MPI QUIET COMPONENTS Fortran)
-  add_executable(test-unprotected-shallow ${CMAKE_CURRENT_BINARY_DIR}/unprotected.f90)
-  target_link_libraries(test-unprotected-shallow PRIVATE MPI::MPI_Fortran)
-  target_compile_options(test-unprotected-shallow PRIVATE $<$<Fortran_COMPILER_ID:GNU>:-std=gnu>)
   fdsm_user_test(private_state.mpi test_mpi.py)
   set_property(TEST private_state.mpi APPEND PROPERTY ENVIRONMENT MPIEXEC=${MPIEXEC_EXECUTABLE})
 endif()

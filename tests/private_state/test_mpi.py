@@ -36,7 +36,7 @@ class Relaunch(HostsTest):
         added = (SOURCE / "examples/mpi_shallow.f90").read_text().count("! added\n")
         self.assertLess(added, 10)
         log, plain = self.folder / "log", self.folder / "plain"
-        run(*MPIRUN.split(), BUILD / "bin/test-unprotected-shallow", 10000, plain, 64)
+        run(*MPIRUN.split(), BUILD / "bin/example-unprotected-shallow", 10000, plain, 64)
         example = BUILD / "bin/example-mpi-shallow", 10000, log, 64
         with cluster(self.dir, 5), Background(*self.join("--fresh", "--max-lost", "200ms"), *example) as job:
             for node in 0, 1:
