@@ -13,6 +13,8 @@ constexpr Duration first_retry = 2s;
 // Keepers hold a second version of each page meanwhile, and dumps wait.
 constexpr Duration patience_in_background = 2min;
 constexpr Duration time_for_a_step = 30s;
+// Before the next copy is begun, or the hosts leave.
+constexpr Duration least_time_to_prune = 30s;
 constexpr int tries_at_the_end = 3;
 
 }  // namespace
@@ -64,17 +66,21 @@ bool Archivist::take_lock(Connection& connection) const {
   return job::ask(connection, call::Lock{archive_lock}, post_.call_timeout).has_value();
 }
 
+void Archivist::remove_old_copies(Phase phase, Duration spare_time) {
+  const Time due = boot_time() + std::max(spare_time, std::min(terms_.patience, least_time_to_prune));
+  copier_.remove_old_copies([&] {
+    return phase_ == phase &&
+           boot_time() < std::min(due, phase == Phase::running ? stop_overdue_.load() : never);
+  });
+}
+
 void Archivist::copy_now_and_then() {
   const Copier::Patience patience = [this](std::uint32_t checkpoint) {
     const Phase phase = phase_;
     if (phase == Phase::running) return patience_in_background;
     return phase == Phase::ended && checkpoint == end_.checkpoint ? terms_.patience : Duration{};
   };
-  const WorthWaiting while_running = [this](Time answered_at) {
-    return phase_ == Phase::running && boot_time() - answered_at < patience_in_background &&
-           boot_time() < stop_overdue_.load();
-  };
-  copier_.remove_old_copies(while_running);  // The last run may have had no time.
+  remove_old_copies(Phase::running, terms_.first_after);  // The last run may have had no time.
   Duration retry = first_retry;
   std::uint32_t seen = 0;
   bool stop_heeded = false;
@@ -95,7 +101,7 @@ void Archivist::copy_now_and_then() {
       seen = record->checkpoint;
       retry = first_retry;
       due = began + terms_.every;
-      copier_.remove_old_copies(while_running);
+      remove_old_copies(Phase::running, due - boot_time());
     } else if (phase_ == Phase::running) {
       retry = std::min(retry, std::max(terms_.every, first_retry));
       post_.say(fmt::format("the archive gets no copy now: {}. The job goes on, and tries again in {}",
@@ -111,10 +117,7 @@ bool Archivist::try_last_copy(Connection& connection, int tries_left) {
     return phase_ == Phase::ended && checkpoint == end_.checkpoint ? terms_.patience : Duration{};
   });
   if (made) {
-    // Every host waits for this.
-    copier_.remove_old_copies([this, due = boot_time() + terms_.patience](Time) {
-      return phase_ == Phase::ended && boot_time() < due;
-    });
+    remove_old_copies(Phase::ended, {});  // Every host waits for this.
     return true;
   }
   const int code = made.error().code;

@@ -33,6 +33,7 @@ class Archivist {
   /// A job that has not restored has not asked for the checkpoint that it found.
   [[nodiscard]] bool has_own_checkpoint(const job::JobRecord& record) const;
   [[nodiscard]] bool take_lock(Connection& connection) const;
+  void remove_old_copies(Phase phase, Duration spare_time);
   void copy_now_and_then();
   void see_to_last_copy();
   /// False if another try is worth while.

@@ -30,7 +30,7 @@ class Copier {
   /// the archive's lock, and must detach afterwards. The error's code is ETIMEDOUT if the archive hangs.
   [[nodiscard]] Result<> copy(Connection& connection, const job::JobRecord& record, Task::Kind kind,
                               const Patience& patience);
-  void remove_old_copies(const WorthWaiting& waits) const { prune(post_, claim_, terms_.keep, waits); }
+  void remove_old_copies(const std::function<bool()>& waits) { pruner_.prune(claim_, waits); }
 
  private:
   class Try;
@@ -38,6 +38,7 @@ class Copier {
   const Post& post_;
   const Terms& terms_;
   std::shared_ptr<Claim> claim_;
+  Pruner pruner_{post_, terms_.keep};
   Time hung_since_ = never;  ///< No call to the archive has returned since.
   job::NodeSet excused_;     ///< Hosts that have failed since the last copy.
 };

@@ -89,6 +89,7 @@ Result<> Copy::verify(const std::function<void(std::uint64_t)>& progress, const 
   return for_each_part(manifest.parts.size(), [&](std::size_t index) -> Result<> {
     const auto reader = part(index);
     FDSM_TRY(reader);
+    reader->evict();
     for (std::vector<std::byte> pages; const Piece& piece : reader->pieces()) {
       if (called_off.stop_requested()) return fail("the check was called off");
       FDSM_TRY(reader->read(piece, pages));

@@ -111,6 +111,8 @@ Result<> PartReader::read(const Piece& piece, std::vector<std::byte>& pages) con
   return fail(fmt::format("{} fails its checksum at byte {}", path_.string(), piece.in_file));
 }
 
+void PartReader::evict() const { ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
 Result<> PartReader::read_at(std::uint64_t at, std::span<std::byte> to) const {
   while (!to.empty()) {
     const ssize_t count = ::pread(file_.get(), to.data(), to.size(), static_cast<off_t>(at));

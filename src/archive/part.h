@@ -65,6 +65,8 @@ class PartReader {
   [[nodiscard]] const std::vector<Piece>& pieces() const { return index_; }
   /// Checks them too.
   [[nodiscard]] Result<> read(const Piece& piece, std::vector<std::byte>& pages) const;
+  /// Takes the file out of the kernel's cache, which would hide damage from a check.
+  void evict() const;
 
  private:
   [[nodiscard]] Result<> read_at(std::uint64_t at, std::span<std::byte> to) const;

@@ -9,8 +9,10 @@ namespace {
 
 constexpr const char* pruning_note = ".pruning-due";
 
+}  // namespace
+
 /// Its thread owns it, since nobody need wait for that.
-struct Pruning {
+struct Pruner::Pass {
   std::stop_source called_off;
   std::atomic<Time> answered_at = boot_time();
   std::atomic<bool> has_surplus = false;
@@ -40,34 +42,46 @@ struct Pruning {
       if (called_off.stop_requested()) return {};
       answered_at = boot_time();
     }
-    ::unlink(note.c_str());
+    // Copies may have come meanwhile.
+    const auto now = copies_in(archive);
+    if (now && (now->empty() || (!copies->empty() && now->front().number == copies->front().number)))
+      ::unlink(note.c_str());
     return {};
   }
 };
-
-}  // namespace
 
 void note_pruning_due(const Path& archive) {
   const Fd note{::open((archive / pruning_note).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0666)};
 }
 
-void prune(const Post& post, std::shared_ptr<Claim> claim, std::size_t keep, const WorthWaiting& waits) {
-  if (!claim) return;
-  const auto pruning = std::make_shared<Pruning>();
-  auto work = run_aside([pruning, archive = post.archive, claim = std::move(claim), keep] {
-    return pruning->run(archive, *claim, keep);
+Pruner::~Pruner() {
+  if (pass_) pass_->called_off.request_stop();
+}
+
+void Pruner::prune(const std::shared_ptr<Claim>& claim, const std::function<bool()>& waits) {
+  if (!claim || !await_pass(waits)) return;
+  pass_ = std::make_shared<Pass>();
+  outcome_ = run_aside([pass = pass_, archive = post_.archive, claim, keep = keep_] {
+    return pass->run(archive, *claim, keep);
   });
-  for (bool told = false; !ends_within(work, std::chrono::milliseconds{10}) && waits(pruning->answered_at);) {
-    if (boot_time() - pruning->answered_at.load() > until_hang_is_told && !std::exchange(told, true))
-      post.say("the removal of old copies is held up: " + post.archive.string() + " does not answer");
+  await_pass(waits);
+}
+
+bool Pruner::await_pass(const std::function<bool()>& waits) {
+  if (!pass_) return true;
+  for (bool told = false; !ends_within(outcome_, std::chrono::milliseconds{10}) && waits();) {
+    if (boot_time() - pass_->answered_at.load() > until_hang_is_told && !std::exchange(told, true))
+      post_.say("the removal of old copies is held up: " + post_.archive.string() + " does not answer");
   }
-  const Result<> done = ends_within(work, {})  ? work.get()
-                        : pruning->has_surplus ? fail("the newer ones have yet to be checked")
-                                               : Result<>{};
-  pruning->called_off.request_stop();
-  const std::lock_guard lock{pruning->mutex};
-  for (const std::string& line : pruning->damage) post.say(line);
-  if (!done) post.say("the archive keeps its older copies for now: " + done.error().message);
+  const bool over = ends_within(outcome_, {});
+  const std::shared_ptr<Pass> pass = over ? std::move(pass_) : pass_;
+  const Result<> done = over                ? outcome_.get()
+                        : pass->has_surplus ? fail("the newer ones have yet to be checked")
+                                            : Result<>{};
+  const std::lock_guard lock{pass->mutex};
+  for (const std::string& line : std::exchange(pass->damage, {})) post_.say(line);
+  if (!done) post_.say("the archive keeps its older copies for now: " + done.error().message);
+  return over;
 }
 
 }  // namespace fdsm::archive

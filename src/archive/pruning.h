@@ -6,12 +6,30 @@
 
 namespace fdsm::archive {
 
-/// Is told when the archive last answered.
-using WorthWaiting = std::function<bool(Time)>;
+class Pruner {
+ public:
+  Pruner(const Post& post, std::size_t keep) : post_(post), keep_(keep) {}
+  /// Calls off what it has left running.
+  ~Pruner();
+  Pruner(const Pruner&) = delete;
+  Pruner& operator=(const Pruner&) = delete;
 
-/// Removes all that are older than the newest `keep` whole ones, and names the damaged. With no claim, or if
-/// no copy has been published since the last pruning that came to its end, it does nothing.
-void prune(const Post& post, std::shared_ptr<Claim> claim, std::size_t keep, const WorthWaiting& waits);
+  /// Removes all that are older than the newest `keep` whole ones, and names the damaged. That goes on in the
+  /// background once `waits` is false. It does nothing with no claim, or if no pruning is due.
+  void prune(const std::shared_ptr<Claim>& claim, const std::function<bool()>& waits);
+
+ private:
+  struct Pass;
+
+  /// True if no pass is left running.
+  bool await_pass(const std::function<bool()>& waits);
+
+  const Post& post_;
+  const std::size_t keep_;
+  std::shared_ptr<Pass> pass_;
+  std::future<Result<>> outcome_;
+};
+
 /// Call it with each new copy. It may hang with the file system.
 void note_pruning_due(const Path& archive);
 

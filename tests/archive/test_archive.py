@@ -370,6 +370,16 @@ class Faults(ArchiveTest):
 
     HURRY = "--give-up-after", "8s"
 
+    def test_a_slow_check_of_the_copies_that_stay_does_not_put_off_new_ones(self):
+        self.fault("unread").touch()
+        job = self.start(FOR_EVER, "--archive-every", "50ms", "--keep", 1, *self.HURRY)
+        job.await_line("yet to be checked")
+        job.await_line("archived step")
+        self.assertGreaterEqual(len(self.listed()), 3)
+        self.fault("unread").unlink()
+        last = self.stop(job)
+        self.assertEqual(self.listed(), [last])
+
     def test_a_load_that_is_cut_short_passes_for_nothing(self):
         self.assert_runs(0, 3)
         self.wipe()
