@@ -210,8 +210,6 @@ int wait_at_least(Attachment& self, const Piece& word, std::uint64_t value) {
   if (now && (*now > value || (*now == value && self.last_awaited == value))) return over();
   const std::uint32_t site = call_site();
   const bool first = self.last_awaited.exchange(value) != value;
-  std::optional<TightLoop::Meeting> meeting;
-  if (self.link->usable()) meeting.emplace(self.link->channel().tight_loop);
   const Caller::Whole whole{*self.link, self.timeout()};
   if (const Direct::Turn direct = self.direct();
       direct && direct->wait({word.page, word.offset, value, site}))

@@ -1,10 +1,5 @@
 #include "coherence/early_saves.h"
 
-#ifndef KNOB
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const long v = getenv(n) ? atol(getenv(n)) : (d); return v; }())
-#endif
-
 namespace fdsm {
 namespace {
 
@@ -63,7 +58,6 @@ void EarlySaves::note_thaw(std::span<const PageId> reopened) {
   gap_ = cut_at_ - std::exchange(thawed_at_, context_.now);
   const Duration saving = context_.now - std::exchange(first_save_at_, never);
   const bool worthwhile = blocks_ && saving >= gap_ / least_part_of_gap;
-  if (!KNOB("ES", 1)) return;
   if ((!worthwhile && !context_.settings.rash_early_saves) || !context_.settings.tuning.prefetch) return;
   for (const PageId id : reopened) {
     if (late_.contains(id)) continue;

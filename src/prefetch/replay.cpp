@@ -1,10 +1,5 @@
 #include "prefetch/replay.h"
 
-#ifndef KNOB
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const long v = getenv(n) ? atol(getenv(n)) : (d); return v; }())
-#endif
-
 namespace fdsm {
 namespace {
 
@@ -75,7 +70,7 @@ Time Replay::hold_until() {
                                         return view.access < line.access && view.asked != Access::none;
                                       });
   const Context& context = advice_.context();
-  const Time until = resumed_at_ + longest_hold + 4 * (KNOB("RT", 1) ? context.distance() : context.round_trip);
+  const Time until = resumed_at_ + longest_hold + 4 * context.round_trip;
   const bool in_vain = waits && context.now >= until;
   if (waits && !in_vain && form.doubt < most_doubt) return until;
   form.doubt =

@@ -68,8 +68,6 @@ class ProgramServer : public Programs {
   [[nodiscard]] virtual bool may_sleep() = 0;
   virtual void woke() = 0;
   [[nodiscard]] virtual RanksAre ranks_are(Time now) const = 0;
-  /// Some rank is, and its meetings need no saves.
-  [[nodiscard]] virtual bool in_tight_loop(Time now) const = 0;
   /// The latest time at which to poll again, or `never`.
   [[nodiscard]] virtual Time next_timeout() const = 0;
 

@@ -16,11 +16,6 @@
 #include "system/fd.h"
 #include "system/spin.h"
 
-#ifndef KNOB
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const long v = getenv(n) ? atol(getenv(n)) : (d); return v; }())
-#endif
-
 namespace fdsm::storage {
 namespace {
 
@@ -49,7 +44,6 @@ constexpr std::size_t scrubs_a_period = 8;
 constexpr std::uint64_t commits_before_ring = 128;
 /// One hole can take both the ring and its frames, so their sketches go to the other file this soon.
 constexpr auto outline_lag = std::chrono::milliseconds{250};
-constexpr Duration longest_giving_way = std::chrono::milliseconds{25};
 constexpr auto full_disk_pause = std::chrono::milliseconds{100};
 /// Emptying a segment wins at least a quarter of one, so at this pace compaction keeps up with any writer.
 constexpr std::uint64_t bytes_per_compaction = Geometry{}.segment_size / 4;
@@ -121,14 +115,6 @@ class DiskThread {
   }
   [[nodiscard]] Usage usage() const { return {live_bytes_, disk_bytes_}; }
 
-  [[nodiscard]] bool has_bulk() const { return backlog_ >= submit_bytes; }
-  void give_way(bool wanted) {
-    if (gives_way_ == wanted) return;
-    const std::scoped_lock lock(mutex_);
-    gives_way_ = wanted;
-    if (!wanted) way_is_free_.notify_one();
-  }
-
  private:
   // Savers steer round a disk that hangs, so its backlog may never reach the limit.
   void watch() {
@@ -186,34 +172,14 @@ class DiskThread {
                  idle_ = false;
                });
     ++steps_;
-    fill_round();
+    for (; !queue_.empty() && round_weight_ < round_bytes && round_.size() < round_requests;
+         queue_.pop_front())
+      round_weight_ += weight(round_.emplace_back(std::move(queue_.front())));
     return failure_.empty() && (!round_.empty() || !stop.stop_requested());
   }
 
-  void await_way() {
-    if (!gives_way_) return;
-    const Clock::time_point now = Clock::now();
-    patience_ = std::min<Duration>(patience_ + (now - std::exchange(gave_way_until_, now)), longest_giving_way);
-    if (patience_ < longest_giving_way / 4) return;
-    std::unique_lock lock(mutex_);
-    way_is_free_.wait_for(lock, patience_, [this] { return !gives_way_; });
-    gave_way_until_ = Clock::now();
-    patience_ -= gave_way_until_ - now;
-  }
-
-  // A sync takes the disk as long as half a megabyte, so bulk that has come meanwhile shares it.
-  void apply_round() {
-    for (std::size_t next = 0; next < round_.size();) {
-      await_way();
-      catalogue_.apply(round_[next]);
-      if (++next < round_.size() || round_weight_ < submit_bytes || !KNOB("LG", 1)) continue;
-      const std::scoped_lock lock(mutex_);
-      fill_round();
-    }
-  }
-
   void do_round() {
-    apply_round();
+    for (const Request& request : round_) catalogue_.apply(request);
     if (auto tickets = catalogue_.commit(); !tickets.empty()) {
       ++commits_;
       outline_due_ = std::min(outline_due_, Clock::now() + outline_lag);
@@ -294,12 +260,6 @@ class DiskThread {
   }
 
   // These need the mutex.
-  void fill_round() {
-    for (; !queue_.empty() && round_weight_ < round_bytes * KNOB("RB", 1) && round_.size() < round_requests;
-         queue_.pop_front())
-      round_weight_ += weight(round_.emplace_back(std::move(queue_.front())));
-  }
-
   void announce() {
     if (!announced_.exchange(true)) ::eventfd_write(event_.get(), 1);
   }
@@ -339,8 +299,6 @@ class DiskThread {
   std::vector<Request> round_;
   std::uint64_t round_weight_ = 0;
   Spin spin_;
-  Duration patience_{};  ///< How long it may yet give way, as of the time that follows.
-  Clock::time_point gave_way_until_;
   bool in_bulk_ = false;  ///< The node then needs the processor more than a quick answer.
   bool untidy_ = false;
   std::uint64_t commits_ = 0;  ///< Since the ring was last asked for.
@@ -365,7 +323,6 @@ class DiskThread {
   const DiskLimits limits_;
   const Fd event_;
   std::atomic<bool> announced_ = false;
-  std::atomic<bool> gives_way_ = false;
   std::atomic<std::uint64_t> backlog_ = 0;
   std::atomic<std::uint64_t> live_bytes_ = 0;
   std::atomic<std::uint64_t> disk_bytes_ = 0;
@@ -373,7 +330,6 @@ class DiskThread {
   // Under the mutex, which is never held while waiting for the disk.
   mutable std::mutex mutex_;
   std::condition_variable_any wake_;
-  std::condition_variable way_is_free_;
   std::deque<Request> queue_;
   Completions done_;
   bool idle_ = false;
@@ -431,8 +387,6 @@ class DiskStore final : public Store {
   }
   [[nodiscard]] std::string failure() const override { return thread_.failure(); }
   [[nodiscard]] Usage usage() const override { return thread_.usage(); }
-  [[nodiscard]] bool has_bulk() const override { return thread_.has_bulk(); }
-  void give_way(bool wanted) override { thread_.give_way(wanted); }
 
  private:
   void note(Request request) { weight_ += weight(requests_.emplace_back(std::move(request))); }

@@ -59,11 +59,6 @@ class Store : public Disk {
   /// Its folder could not be read, and must not be changed.
   [[nodiscard]] virtual bool left_alone() const { return false; }
 
-  /// Whether it is working off many pages.
-  [[nodiscard]] virtual bool has_bulk() const { return false; }
-  /// It puts those off while that is wanted, but for at most half of the time.
-  virtual void give_way(bool /*wanted*/) {}
-
   /// Gives the completions to an Engine. Returns whether there were any.
   template <class Receiver>
   bool deliver(Receiver& engine) {

@@ -44,7 +44,6 @@ Answer Huddle::meet(call::Barrier call, const Direct::Turn& direct, std::uint32_
          "another thread of rank " + std::to_string(rank) + " is already waiting in a collective call");
     return {Outcome::invalid};
   }
-  const TightLoop::Meeting meeting{link_.channel().tight_loop};
   rank_ = rank;
   ranks_ = ranks;
   has_lanes_ = direct.has_lanes();
