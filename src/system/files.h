@@ -98,6 +98,13 @@ namespace fdsm {
   return {};
 }
 
+/// Durably, and under the same name.
+[[nodiscard]] inline Result<> move_aside(const std::filesystem::path& path,
+                                         const std::filesystem::path& folder) {
+  if (::rename(path.c_str(), (folder / path.filename()).c_str()) == 0 && sync_name(path)) return {};
+  return fail_errno("cannot move " + path.string() + " aside");
+}
+
 /// Durably makes a folder that only this user can enter, and any missing parents. One that exists keeps its
 /// mode, and must pass check_own_folder().
 [[nodiscard]] inline Result<> make_private_folder(const std::filesystem::path& path) {

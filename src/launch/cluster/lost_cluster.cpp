@@ -98,8 +98,7 @@ Result<> set_data_aside(const ClusterFolder& folder, std::span<const NodeId> nod
     if (::mkdtemp(aside.data()) == nullptr) return fail_errno("cannot make " + aside);
     for (const std::string& name : *names) {
       if (name.starts_with("left-behind-") || name == "lost+found") continue;
-      if (::rename((data / name).c_str(), (fs::path{aside} / name).c_str()) != 0 || !sync_name(data / name))
-        return fail_errno("cannot move " + (data / name).string() + " aside");
+      FDSM_TRY(move_aside(data / name, aside));
     }
   }
   return {};

@@ -98,8 +98,7 @@ Result<> Replacement::set_aside(const std::vector<fs::path>& paths) const {
         return fail_errno("cannot move " + aside.string() + " aside");
     }
     FDSM_TRY(make_private_folder(aside));
-    if (::rename(path.c_str(), (aside / path.filename()).c_str()) != 0 || !sync_name(path))
-      return fail_errno("cannot move " + path.string() + " aside");
+    FDSM_TRY(move_aside(path, aside));
   }
   if (!first) say("the job goes on without what this host had kept; that is now in {}", aside.string());
   return {};
