@@ -70,7 +70,7 @@ Time Replay::hold_until() {
                                         return view.access < line.access && view.asked != Access::none;
                                       });
   const Context& context = advice_.context();
-  const Time until = resumed_at_ + longest_hold + 4 * context.round_trip;
+  const Time until = resumed_at_ + longest_hold + 4 * context.distance();
   const bool in_vain = waits && context.now >= until;
   if (waits && !in_vain && form.doubt < most_doubt) return until;
   form.doubt =
