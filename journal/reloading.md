@@ -97,6 +97,14 @@ Ranks stood still for 0.52 to 0.66 s in those twelve restarts. One trace on a bu
 | 0.56 | Those are over at the new node |
 | 0.66 | Rank 0 computes |
 
+## Ranks were held at their barriers
+
+A profile of a restart on 8 ranks showed all cores idle for 0.25 s of the first step, after the pages were back. Barriers came 12.8 ms apart, which is a node's limit for holding a rank.
+A replay holds its rank for 0.7 ms and four round trips, and gives that up once it has run out a few times. By our reading, the reload's late echoes made it longer than the node's limit, so it never ran out. It now counts the distance, which is zero on one machine.
+
+On a busy machine with 70 fields, the 70 steps after a restart lost 0.96 and 1.15 s before, and 0.29 s in one run after. Ranks stood still for 0.63 to 0.70 s in all three.
+Between machines, a round trip of over 3 ms still makes the hold outlast that limit.
+
 ## Left
 
 - Imports are asked for anew, and a new node learns its strips from nothing.
