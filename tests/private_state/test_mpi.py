@@ -69,6 +69,14 @@ class Relaunch(HostsTest):
             status, output = attempt(FDSM, "join", "--dir", self.dir, "--launcher", launcher, "--", program)
             self.assertEqual((status != 0, "missing" in output, output.count(AGAIN)), (True, True, 0), output)
 
+    def test_mpirun_takes_the_hosts_of_a_cluster_on_one_machine(self):
+        launcher = f"{MPIRUN} --mca plm_rsh_agent false --host $FDSM_HOSTS"
+        self.stop_file.touch()
+        with cluster(self.dir, 5):
+            command = FDSM, "join", "--dir", self.dir, "--launcher", launcher, "--"
+            status, output = attempt(*command, STEPPER, self.stop_file)
+        self.assertEqual(status, 0, output)
+
     def test_a_launcher_that_hangs_is_ended_and_the_next_is_told_which_hosts_are_left(self):
         self.list_hosts(5)
         self.bring_up(5)

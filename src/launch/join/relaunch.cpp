@@ -88,9 +88,17 @@ class Relauncher {
     return words;
   }
 
+  /// A cluster on one machine has a loopback address of its own, which mpirun would try to reach by ssh.
+  [[nodiscard]] std::string host_of(NodeId node) const {
+    const std::string& address = site_.config.hosts[raw(node)].address;
+    const bool all_here = std::ranges::all_of(
+        site_.config.hosts, [&](const HostConfig& host) { return host.address == address; });
+    return all_here && address.starts_with("127.") ? "localhost" : address;
+  }
+
   Result<int> launch(const std::set<NodeId>& nodes, std::uint32_t last_run, bool begun) {
     std::vector<std::string> hosts;
-    for (const NodeId node : nodes) hosts.push_back(site_.config.hosts[raw(node)].address);
+    for (const NodeId node : nodes) hosts.push_back(host_of(node));
     const auto process =
         Process::start({.program = "/bin/sh",
                         .arguments = command(begun),
