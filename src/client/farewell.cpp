@@ -72,11 +72,6 @@ void take_up(Farewell& farewell, Farewell::Role role, const job::Ticket& ticket)
 
 }  // namespace
 
-bool is_worker() {
-  const Farewell* farewell = own_farewell();
-  return farewell != nullptr && Farewell::serves_parent(farewell->role);
-}
-
 RankHandle::RankHandle(NodeLink& link, const job::Ticket& ticket) : link_(link) {
   step_in_front_of_exits();
   bool first = false;

@@ -18,7 +18,4 @@ class RankHandle {
   const NodeLink& link_;
 };
 
-/// This process is a part of a rank, but not its program.
-[[nodiscard]] bool is_worker();
-
 }  // namespace fdsm

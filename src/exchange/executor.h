@@ -23,8 +23,6 @@ class Executor {
   /// It has copies to give up at its next beat, or pages to wait for.
   [[nodiscard]] bool awaits_beat(ProcessId process, bool barrier) const;
   void leave(ProcessId process);
-  /// Asks for the pages of a run that are not here, to come at once.
-  void fetch_now(PageRun run) { coherence_.puller().pull_soon(run); }
 
   /// Some of a beat's work waits only for this node, and the process had better leave it the core.
   [[nodiscard]] bool busy() const { return behind_ || coherence_.pusher().busy(); }
