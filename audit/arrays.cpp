@@ -330,7 +330,8 @@ class Arranger : Rank {
   }
 
   void reduce() {
-    std::vector<std::uint64_t> sums(std::array{1, 700, 40'000}.at(step_ % 3));
+    constexpr std::array sum_lengths{1, 700, 40'000};
+    std::vector<std::uint64_t> sums(sum_lengths.at(step_ % 3));
     for (std::size_t i = 0; i < sums.size(); i++) sums[i] = (number + 1) * cell(step_, i);
     std::vector<std::uint64_t> told = sums;
     const unsigned root = step_ % ranks;

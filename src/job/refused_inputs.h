@@ -8,8 +8,8 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <ranges>
 #include <string>
+#include <string_view>
 
 #include "system/fd.h"
 
@@ -31,9 +31,12 @@ inline constexpr mode_t stand_in_mode = S_ISVTX | S_IRUSR | S_IRGRP | S_IROTH;
 
 [[nodiscard]] inline bool used_refused_input() {
   const char* paths = std::getenv(refused_inputs_variable);
-  return paths != nullptr &&
-         std::ranges::any_of(std::views::split(std::string_view{paths}, ':'),
-                             [](auto path) { return was_used({path.begin(), path.end()}); });
+  for (std::string_view rest = paths == nullptr ? "" : paths; !rest.empty();) {
+    const std::string path{rest.substr(0, rest.find(':'))};
+    if (was_used(path)) return true;
+    rest.remove_prefix(std::min(rest.size(), path.size() + 1));
+  }
+  return false;
 }
 
 }  // namespace fdsm::job
