@@ -103,6 +103,7 @@ A profile of a restart on 8 ranks showed all cores idle for 0.25 s of the first 
 A replay holds its rank for 0.7 ms and four round trips, and gives that up once it has run out a few times. By our reading, the reload's late echoes made it longer than the node's limit, so it never ran out. It now counts the distance, which is zero on one machine.
 
 On a busy machine with 70 fields, the 70 steps after a restart lost 0.96 and 1.15 s before, and 0.29 s in one run after. Ranks stood still for 0.63 to 0.70 s in all three.
+In turns, over 40 steps, a restart took 2.24 and 1.97 s in all at 009e1c2, and 1.12, 1.21 and 1.17 s with this and the other changes since.
 Between machines, a round trip of over 3 ms still makes the hold outlast that limit.
 
 ## Left
