@@ -59,3 +59,23 @@ On one machine, readers could map the writer's own frame and make no calls. That
 Forbidding guesses to teach cues would also cure the first, but wide strips are learnt through streams. A shorter term for all imports would cure the second, at 0.1 to 0.3 s of the ocean each time.
 Counting a program's first strips as new put the ocean's ice on trial as its halos formed, for no gain.
 A page that can never be imported still keeps all ranks off the board. On an overloaded machine, one run of the ocean in three or so also leaves part of a halo with its node; the cause has not been traced.
+
+## Two more attempts
+
+On 16 ranks, beside compilers on other cores, one run's median step took 46 ms and MPI's mean 27:
+
+| packing | halos | water | 4 subcycles | 116 more | the sums | their barrier |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6.6 | 3.1 | 13.7 | 1.8 | 15.1 | 4.0 | 1.2 |
+
+The median subcycle took 73 µs, so 6.6 of those 15.1 ms are slow ones. The suspect is a node that wakes on its rank's core and plans every logged beat. A rank also takes 536 minor faults a step.
+
+Two changes were tried, only together. In one, a rank that passes most of its pages itself tells its node of a barrier and still meets on the board, so one page cannot send all ranks to their nodes.
+In the other, the node's learner stops planning an import after eight uses. Single runs of 100 steps on 8 ranks, on an overloaded machine:
+
+| | the sums, ms | median step over rings | over TCP | new imports a rank and step |
+| --- | --- | --- | --- | --- |
+| 009e1c2 | 3.2 | 36 | 58 | 0 |
+| With both | 2.3 | 39 | 93 | 4.7 |
+
+Imports kept ending, and over TCP no meeting reached the lanes. The causes were not traced, and neither change was kept.

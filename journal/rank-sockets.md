@@ -19,7 +19,7 @@ A send over loopback costs 6 to 8 µs and a receive 2.5, so the roofline of a su
 | A stalled rank asks every node | A million messages at 1,000 hosts, for each rank that is 20 ms late |
 | **Each rank leaves its call on a desk, and the nodes hold a roll call** | Chosen. Two ordinary meetings of the tree decide it, whatever has become of the ranks. Timeouts, exits and differing calls keep their one home |
 | TLS between ranks | The library would link OpenSSL, and each lane need a handshake. Secrets that the nodes pass on need none, and only the cipher is loaded, by the ranks that use it |
-| Dialling a broken lane again | Not built. With one connection for two addresses, no nonce can repeat. The price is that a lane which is reset stays with the nodes until the next attempt |
+| Dialling a broken lane again | Built later. Each connection has a rising number, which goes into its keys, so no nonce repeats. Nothing is sent twice: a lost record leaves a page shut, and the nodes make up for it as for a silent lane |
 
 A ticket that is not used costs each rank a packet to every partner. So rank 0 gives one only where the next call was quiet last time, and backs off for each site.
 

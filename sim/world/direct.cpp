@@ -159,7 +159,11 @@ Lanes::Lane FakeDirect::open(const LaneAddress& other) {
 
 void FakeDirect::send(Lane lane, const LaneRecord& record, const Payload& payload) {
   Way& way = ways_.at(lane);
-  way.failed = way.failed || (unlucky_ && world_.random.below(2000) == 0);
+  if (way.failed && world_.random.percent(10)) {
+    way.failed = false;
+    world_.count("lanes made again");
+  }
+  way.failed = way.failed || (unlucky_ && world_.random.below(500) == 0);
   if (way.failed) return;
   process_.machine().trace("process {} sends record {} of import {}", raw(process_.id()), raw(record.kind),
                            record.serial);

@@ -203,6 +203,7 @@ int wait_at_least(Attachment& self, const Piece& word, std::uint64_t value) {
   // The last of its neighbours to arrive finds all their words ready. Its node must still hear of the
   // round, or it would not send them what they are waiting for.
   const auto now = self.link->peek(word.page, word.offset);
+  const Caller::Whole whole{*self.link, self.timeout()};
   const auto over = [&]() -> int {
     if (const Direct::Turn direct = self.direct()) direct->leave();
     return FDSM_OK;
@@ -210,7 +211,6 @@ int wait_at_least(Attachment& self, const Piece& word, std::uint64_t value) {
   if (now && (*now > value || (*now == value && self.last_awaited == value))) return over();
   const std::uint32_t site = call_site();
   const bool first = self.last_awaited.exchange(value) != value;
-  const Caller::Whole whole{*self.link, self.timeout()};
   if (const Direct::Turn direct = self.direct();
       direct && direct->wait({word.page, word.offset, value, site}))
     return FDSM_OK;

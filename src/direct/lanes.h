@@ -22,8 +22,9 @@ struct LaneRecord {
   Gate gate{};
 };
 
-/// One thread at a time calls it, and no call waits. A lane delivers a prefix of what was sent on it, and
-/// only to the process with that address. So one that fails just falls silent, and the nodes take over.
+/// One thread at a time calls it, and no call waits. A lane delivers in order, at most once, and only to the
+/// process with that address. One that fails loses records, perhaps for good, and the nodes make up for
+/// those.
 class Lanes {
  public:
   enum class Lane : std::uint32_t {};

@@ -142,7 +142,7 @@ TEST_F(SocketLanes, NothingArrivesFromAChangedByteOn) {
     Data heard = overhear(pattern(3), pattern(3));
     size = heard.size();
     heard[at] ^= std::byte{1};
-    const std::size_t hello = 8 + wire::Cipher::tag_size;
+    const std::size_t hello = 16 + wire::Cipher::tag_size;
     EXPECT_EQ(pass_on(heard).records.size(), at < hello + (size - hello) / 2 ? 0 : 1) << at;
   }
 }
@@ -152,9 +152,37 @@ TEST_F(SocketLanes, AStrangerCannotTakeALanesPlaceOrRepeatItsFrames) {
   Data forged = heard;
   forged[8] ^= std::byte{1};
   EXPECT_TRUE(pass_on(forged).records.empty());
-  const Data frames{heard.begin() + 8 + wire::Cipher::tag_size, heard.end()};
+  const Data frames{heard.begin() + 16 + wire::Cipher::tag_size, heard.end()};
   heard.insert(heard.end(), frames.begin(), frames.end());
   EXPECT_EQ(pass_on(heard).records.size(), 2);
+  EXPECT_TRUE(pass_on(heard).records.empty()) << "a whole connection was repeated";
+}
+
+TEST_F(SocketLanes, AConnectionThatIsResetIsMadeAgain) {
+  for (std::uint64_t serial = 1; serial <= 3; ++serial) {
+    Inbox at_low, at_high;
+    while (at_low.records.empty() || at_high.records.empty()) {
+      send(*low, high->address(), serial, pattern(5));
+      send(*high, low->address(), serial, pattern(7));
+      low->flush();
+      high->flush();
+      at_low.take_from(*low);
+      at_high.take_from(*high);
+      for (Inbox* inbox : {&at_low, &at_high})
+        std::erase_if(inbox->records, [&](const auto& record) { return record.first != serial; });
+    }
+    EXPECT_TRUE(at_high.records[0].second == pattern(5) && at_low.records[0].second == pattern(7));
+    int reset = 0;
+    for (int fd = 0; fd < 256; ++fd) {
+      sockaddr_in peer{};
+      socklen_t size = sizeof peer;
+      const sockaddr none{.sa_family = AF_UNSPEC};
+      if (::getpeername(fd, reinterpret_cast<sockaddr*>(&peer), &size) == 0 && peer.sin_family == AF_INET &&
+          peer.sin_port == static_cast<in_port_t>(high->address().way.back()))
+        reset += ::connect(fd, &none, sizeof none) == 0 ? 1 : 0;
+    }
+    ASSERT_EQ(reset, 1);
+  }
 }
 
 TEST(Cipher, KeysDifferByDirectionAndChangeBeforeTheyWearOut) {

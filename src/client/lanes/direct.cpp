@@ -71,7 +71,10 @@ bool Direct::pump_until(Duration patience, Duration nap, Done done) {
   Duration waited{};
   bool over = false;
   for (; !over && waited < patience; waited = boot_time() - began) {
-    if (!lull(waited, poll)) lanes_->sleep(std::min(nap, patience - waited));
+    if (!lull(waited, poll)) {
+      if (!Caller{link_, {}}.can_spare({})) break;
+      lanes_->sleep(std::min(nap, patience - waited));
+    }
     pump();
     over = done();
   }

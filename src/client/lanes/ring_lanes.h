@@ -1,4 +1,4 @@
-// Lanes between the processes of one machine. Each has a segment of shared memory with a ring of records for
+// Lanes between the processes of one machine. Each has shared memory with a ring of records for
 // each of its peers, and with the pages that it has sent, which all their readers copy from one place.
 #pragma once
 
@@ -17,11 +17,11 @@ class RingLanes final : public Lanes {
   [[nodiscard]] static std::unique_ptr<RingLanes> create();
 
   /// Of its `way`, only the first word is used.
-  [[nodiscard]] LaneAddress address() const override { return {own_.name(), {own_.name()}}; }
+  [[nodiscard]] LaneAddress address() const override { return {own_.head.name(), {own_.head.name()}}; }
   [[nodiscard]] Lane open(const LaneAddress& other) override;
   /// False for a process on another machine, or in another IPC namespace.
   [[nodiscard]] bool reaches(const LaneAddress& other) {
-    return static_cast<bool>(peers_[raw(open(other))].segment);
+    return static_cast<bool>(peers_[raw(open(other))].arena.head);
   }
   /// A payload of edition zero is copied into the ring, and breaks the lane if there is no room.
   void send(Lane lane, const LaneRecord& record, const Payload& payload) override;
@@ -37,9 +37,22 @@ class RingLanes final : public Lanes {
   struct Entry;
   struct Ring;
   struct Outbox;
+  /// One process's memory. Its parts are made as they are needed, since mlockall fills all that is mapped.
+  struct Arena {
+    /// Part n has the offsets from `least << n` to twice that.
+    static constexpr std::uint64_t least = std::uint64_t{1} << 20;
+    static constexpr std::size_t most_parts = 8;
+
+    Segment head;
+    std::array<Segment, most_parts> parts{};
+
+    [[nodiscard]] Outbox& outbox() const { return *reinterpret_cast<Outbox*>(head.data()); }
+    /// Null if that part cannot be had.
+    [[nodiscard]] std::byte* at(std::uint64_t offset, bool creates = false);
+  };
   struct Peer {
     std::uint64_t name = 0;
-    Segment segment;
+    Arena arena{};
     Ring* out = nullptr;  ///< Null once the lane is broken.
     Ring* in = nullptr;
     std::uint64_t written = 0;
@@ -53,16 +66,16 @@ class RingLanes final : public Lanes {
     std::uint64_t edition = 0;
   };
 
-  explicit RingLanes(Segment own) : own_(std::move(own)) {}
-  [[nodiscard]] static Outbox& outbox(const Segment& segment);
-  /// Its place in the segment, or zero if there is no room.
+  explicit RingLanes(Segment own) : own_{std::move(own)} {}
+  /// These two return an offset, or zero if there is no room.
+  [[nodiscard]] std::uint64_t allot(std::size_t size);
   [[nodiscard]] std::uint64_t stage(const Payload& payload);
   /// Tells the peers how to wake it. False if something has come already.
   [[nodiscard]] bool lie_down(std::uint32_t how);
   [[nodiscard]] Ring* inbound(Peer& peer) const;
 
-  Segment own_;
-  LaneBell bell_{own_.name()};
+  Arena own_;
+  LaneBell bell_{own_.head.name()};
   std::vector<Peer> peers_;
   std::map<std::pair<const std::byte*, std::size_t>, Buffer> buffers_;
   std::map<std::uint64_t, std::size_t> taken_;  ///< Their sizes, by offset.

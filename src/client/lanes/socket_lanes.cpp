@@ -1,4 +1,5 @@
-// Two addresses have one connection, ever, so no nonce is used twice. The lower name dials.
+// The lower name dials, and numbers its connections. Each number has its own keys and is taken once, so no
+// nonce is used twice.
 #include "client/lanes/socket_lanes.h"
 
 #include <poll.h>
@@ -20,6 +21,9 @@ constexpr std::size_t full_frame = 64 << 10;
 constexpr std::size_t least_read = 16 << 10;
 constexpr std::size_t longest_trimmed = 4 * page_size;
 constexpr Duration stall = std::chrono::milliseconds{10};
+/// It doubles with each connection that brings nothing.
+constexpr Duration first_redial = std::chrono::milliseconds{10};
+constexpr Duration rarest_redial = std::chrono::seconds{30};
 /// A lane on which more than this waits has failed.
 constexpr std::size_t most_queued = std::size_t{256} << 20;
 
@@ -39,6 +43,7 @@ static_assert(sizeof(SocketWay) <= sizeof(LaneAddress::way) - 8 * SocketWay::fir
 
 struct LaneHello {
   std::uint64_t name;
+  std::uint64_t number;
   std::array<std::byte, wire::Cipher::tag_size> empty_frame;
 };
 
@@ -68,15 +73,23 @@ std::size_t zeros_ending(wire::Bytes bytes) {
 
 bool is_just_busy() { return errno == EAGAIN || errno == EINTR; }
 
+std::unique_ptr<wire::Cipher> cipher_for(const LaneAddress& from, const LaneAddress& to,
+                                         std::uint64_t number) {
+  wire::Cipher::Secret senders = SocketWay::of(from).secret;
+  for (std::size_t at = 0; at < sizeof number; ++at)
+    senders.at(at) ^= static_cast<std::byte>(number >> 8 * at);
+  return std::make_unique<wire::Cipher>(senders, SocketWay::of(to).secret);
+}
+
 class SocketLane {
  public:
-  SocketLane(const LaneAddress& own, const LaneAddress& other)
-      : name_(other.name),
-        ours_(SocketWay::of(own).secret, SocketWay::of(other).secret),
-        theirs_(SocketWay::of(other).secret, SocketWay::of(own).secret) {}
+  SocketLane(const LaneAddress& own, const LaneAddress& other, bool possible)
+      : own_(own), other_(other), possible_(possible), failed_(!possible) {
+    if (possible && own.name < other.name) dial();
+  }
 
-  [[nodiscard]] std::uint64_t name() const { return name_; }
-  [[nodiscard]] bool awaits_call() const { return !failed_ && !socket_; }
+  [[nodiscard]] std::uint64_t name() const { return other_.name; }
+  [[nodiscard]] bool awaits_call() const { return possible_ && own_.name > other_.name && !socket_; }
   [[nodiscard]] bool sending() const { return sent_ < sealed_; }
   /// Nobody should wait for one that a firewall holds up, or whose other end has stopped.
   [[nodiscard]] bool draining() const { return sending() && boot_time() - moved_at_ < stall; }
@@ -85,42 +98,62 @@ class SocketLane {
             .events = static_cast<short>(POLLIN | (sending() ? POLLOUT : 0))};
   }
 
-  void dial(const LaneAddress& own, const Endpoint& other) {
-    const SocketAddress from{Endpoint{SocketWay::of(own).end.host}};
-    const SocketAddress to{other};
+  void redial() {
+    if (redial_at_ == never || boot_time() < redial_at_) return;
+    ours_ = cipher_for(own_, other_, number_);
+    theirs_ = cipher_for(other_, own_, number_);
+    redial_pause_ = std::min(2 * redial_pause_, rarest_redial);
+    dial();
+  }
+
+  void dial() {
+    LaneHello hello{own_.name, number_++, {}};
+    const SocketAddress from{Endpoint{SocketWay::of(own_).end.host}};
+    const SocketAddress to{SocketWay::of(other_).end};
     Fd socket = tcp_socket(to.any.sa_family);
     const int on = 1;
     ::setsockopt(socket.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
     if (from.any.sa_family == to.any.sa_family && ::bind(socket.get(), &from.any, sizeof from) != 0)
       return fail();
-    LaneHello hello{own.name, {}};
     if ((::connect(socket.get(), &to.any, sizeof to) != 0 && errno != EINPROGRESS) ||
-        !ours_.seal(hello.empty_frame.data()))
+        !ours_->seal(hello.empty_frame.data()))
       return fail();
-    socket_ = own_stream(std::move(socket));
+    use(own_stream(std::move(socket)));
     out_.append(&hello, sizeof hello);
     sealed_ = out_.size();
   }
 
   void take_call(const LaneHello& hello, std::unique_ptr<OwnSocket> socket) {
-    if (awaits_call() && theirs_.open(hello.empty_frame, nullptr)) socket_ = std::move(socket);
+    if (!awaits_call() || hello.number < number_) return;
+    theirs_ = cipher_for(other_, own_, hello.number);
+    if (!theirs_->open(hello.empty_frame, nullptr)) return;
+    // What has been sent so far is sealed for the first.
+    if (hello.number != 0) {
+      fail();
+      ours_ = cipher_for(own_, other_, hello.number);
+    } else if (failed_) {
+      return;
+    }
+    number_ = hello.number + 1;
+    use(std::move(socket));
   }
 
   void add(const LaneRecord& record, wire::Bytes bytes) {
-    if (failed_ || out_.size() + bytes.size() > most_queued) return fail();
+    if (failed_) return;
+    if (out_.size() + bytes.size() > most_queued) return fail();
     const std::size_t zeros = zeros_ending(bytes);
     bytes = bytes.first(bytes.size() - zeros);
     const RecordHead head{record, static_cast<std::uint32_t>(bytes.size()),
                           static_cast<std::uint32_t>(zeros)};
     for (const wire::Bytes part : {wire::Bytes{std::as_bytes(std::span{&head, 1})}, bytes}) {
-      if (!wire::add_to_frame(out_, sealed_, ours_, part)) return fail();
+      if (!wire::add_to_frame(out_, sealed_, *ours_, part)) return fail();
     }
     if (out_.size() - sealed_ >= full_frame) flush();
   }
 
   void flush() {
     if (out_.size() > sealed_) {
-      if (!wire::seal_frame(out_, sealed_, ours_)) return fail();
+      if (!wire::seal_frame(out_, sealed_, *ours_)) return fail();
       sealed_ = out_.size();
       write();
     }
@@ -154,20 +187,29 @@ class SocketLane {
       if (size > most_queued + full_frame) return fail();
       if (size > rest.size()) return;
       const auto plain =
-          wire::open_frame(rest.first(size), theirs_, in_.data() + opened_ + sizeof(wire::FrameLength));
+          wire::open_frame(rest.first(size), *theirs_, in_.data() + opened_ + sizeof(wire::FrameLength));
       if (!plain || !split(*plain, self, arrivals)) return fail();
       opened_ += size;
+      redial_pause_ = first_redial;
     }
   }
 
   void fail() {
     failed_ = true;
+    if (own_.name < other_.name) redial_at_ = boot_time() + redial_pause_;
     socket_.reset();
     out_.clear();
     sent_ = sealed_ = 0;
   }
 
  private:
+  void use(std::unique_ptr<OwnSocket> socket) {
+    socket_ = std::move(socket);
+    failed_ = false;
+    redial_at_ = never;
+    opened_ = in_.size();
+  }
+
   bool split(wire::Bytes plain, Lanes::Lane self, std::vector<Lanes::Arrival>& arrivals) {
     for (RecordHead head; plain.size() >= sizeof head; plain = plain.subspan(sizeof head + head.bytes)) {
       std::memcpy(static_cast<void*>(&head), plain.data(), sizeof head);
@@ -187,11 +229,16 @@ class SocketLane {
     return whole;
   }
 
-  std::uint64_t name_;
-  wire::Cipher ours_;
-  wire::Cipher theirs_;
+  LaneAddress own_;
+  LaneAddress other_;
+  bool possible_;
+  bool failed_;               ///< Records are dropped until there is a new connection.
+  std::uint64_t number_ = 0;  ///< The lowest that the next may have.
+  Time redial_at_ = never;
+  Duration redial_pause_ = first_redial;
+  std::unique_ptr<wire::Cipher> ours_ = cipher_for(own_, other_, 0);
+  std::unique_ptr<wire::Cipher> theirs_ = cipher_for(other_, own_, 0);
   std::unique_ptr<OwnSocket> socket_;
-  bool failed_ = false;
   wire::Buffer out_;
   std::size_t sent_ = 0;
   std::size_t sealed_ = 0;  ///< An unfinished frame follows.
@@ -212,13 +259,9 @@ class SocketLanes final : public Lanes {
   Lane open(const LaneAddress& other) override {
     const auto index = static_cast<std::uint32_t>(find(other.name) - lanes_.begin());
     if (index < lanes_.size()) return Lane{index};
-    SocketLane& lane = lanes_.emplace_back(address_, other);
-    const Endpoint end = SocketWay::of(other).end;
-    if (end.port == 0 || other.name == address_.name || lanes_.size() > most_connections) {
-      lane.fail();
-    } else if (address_.name < other.name) {
-      lane.dial(address_, end);
-    }
+    lanes_.emplace_back(
+        address_, other,
+        SocketWay::of(other).end.port != 0 && other.name != address_.name && index < most_connections);
     return Lane{index};
   }
 
@@ -234,6 +277,7 @@ class SocketLanes final : public Lanes {
   }
 
   void receive(std::vector<Arrival>& arrivals) override {
+    std::ranges::for_each(lanes_, &SocketLane::redial);
     if (wait({}) <= 0 && callers_.empty()) return;
     for (std::uint32_t index = 0; index < lanes_.size(); ++index) {
       if ((wanted_[index].revents & POLLOUT) != 0) lanes_[index].write();
