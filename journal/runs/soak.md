@@ -79,3 +79,32 @@ time, and the old cluster's 385 and 449.
 Every table of the core is emptied as its work ends, or has a bound, except three that gain an entry for each dead reader until the shard's next reset: the keeper's
 tenants, an owner's evictions, and the copy set of a page that is never written. That is about 200 bytes a shard and 32 a page, for each restart of a node that read them.
 They [now have a bound too](../bugs/protocol/dead-readers-pile-up.md).
+
+## The parts that are new in 0.3.0
+
+By reading, for 400 hosts and 30 days, which is 2.6 million seconds. The search covered new fields of under 64 bits, packed numbers, and new containers from which nothing is removed. Nothing needed a change.
+
+| number | bits | in 30 days |
+| --- | --- | --- |
+| Meetings on one ticket | 20 | The last goes to the nodes, which give a new ticket |
+| Tickets of an attempt | 43 | 3% used, if nodes held 100,000 meetings a second |
+| Barriers in a beat's name, as ranks count them | 40 | 24% used at 100,000 a second. It wraps above 424,000 a second. Names only say when a strip is sent, so that would cost time |
+| Ranks' meetings in a node's name for a beat | 12 | While the node learns, every 2,048th goes to it |
+| Frames of a sealed connection, which are its nonces | 64 | The key changes after 64 GiB, or 67 million frames |
+| Steps, credits, imports, exports, sections, positions in rings, visits of a site | 64 | |
+| The board's bell; a scribe's beat | 32; 16 | They wrap, and are only compared for equality |
+| Copies, claims and tasks of an archive; runs | 32 | 136 years at one a second |
+| Pages in a scribe's report | 32 | The largest block has 2^28 |
+| Suspensions of a guess, and of tickets | 16 | Capped |
+
+| table | bound |
+| --- | --- |
+| The job record | One page, with the last 16 restarts and 30 ranges of nodes in each set |
+| A job's note | 32 commits, and a line for each rank |
+| A roster | 512 imports, 512 exports and 4,096 beats |
+| A timetable | 8,192 beats and 64 cues a page. It starts again at 4,096 sites |
+| A rank's lanes | One for each rank that it has met, and 192 connections. They end with the attempt |
+| Probations, questions about skips, subscribers, stragglers told of | One for each node, shard or rank |
+| Surveys for stragglers | 16 |
+| An archive | `--keep` copies and a draft, and more while the newer ones cannot be checked |
+| `.NAME.fdsm-cut` | **None**, since the bytes may be someone else's. An ordinary restart adds nothing |
