@@ -28,7 +28,8 @@ touches neither `stalls` nor the cadence. A drain, a straggler and a returning h
 The node samples each rank about ten times a second, at random gaps: the run queue's time from `schedstat`, and whether it is stopped. Where the whole host is frozen, nobody runs to see that, so a sample that is 10 ms late counts as stopped.
 
 On a busy machine every rank starves, and the one with most work starves most. So the test is of the slowdown, (starved + processor) / processor, against the median on other hosts.
-The rank must have both run and starved in each third of 12 s, which one pause cannot do. It is moved at most once a day.
+The rank must have run, and starved half as much again as its peers, in each third of 12 s, which one pause cannot do. It is moved at most once a day.
+At first the thirds were not compared with the peers'. Where every host was busy they then passed by themselves, and the audit saw one pause of 4.5 s move a job.
 
 The default ocean on five loopback hosts and a spare, on a loaded machine, one run each:
 

@@ -60,5 +60,12 @@ TEST_F(Straggling, OnePauseOfAnyLengthIsNotWorthAMove) {
   }
 }
 
+TEST_F(Straggling, NorIsItWhereAllHostsAreBusy) {
+  for (int length = 1; length < 20; ++length) {
+    EXPECT_NE(watch(20, {15, 30, 55}, {15, 30, 55}), long_starved);
+    EXPECT_NE(watch(length, {0, 100, 0}, {0, 0, 100}), long_starved);
+  }
+}
+
 }  // namespace
 }  // namespace fdsm::launch

@@ -15,6 +15,7 @@ constexpr double least_waiting = 0.5;
 constexpr double most_computing_elsewhere = 0.75;
 /// How many times as much a straggler is slowed down as the others.
 constexpr double least_contrast = 2;
+constexpr double least_contrast_throughout = 1.5;
 
 double median_of(const std::vector<RankProgress>& ranks, const auto& measure) {
   std::vector<double> values;
@@ -46,10 +47,10 @@ std::optional<RankProgress> Stragglers::between(std::uint32_t rank, std::size_t 
   return after;
 }
 
-std::vector<RankProgress> Stragglers::over(std::size_t intervals) const {
+std::vector<RankProgress> Stragglers::over(std::size_t intervals, std::size_t ago) const {
   std::vector<RankProgress> all;
   for (const auto& [rank, last] : surveys_.front()) {
-    if (const auto stretch = between(rank, intervals, 0)) all.push_back(*stretch);
+    if (const auto stretch = between(rank, ago + intervals, ago)) all.push_back(*stretch);
   }
   return all;
 }
@@ -64,7 +65,7 @@ std::vector<RankProgress> Stragglers::peers_of(const RankProgress& one, std::vec
   return all;
 }
 
-// It must have both run and starved in each third of the stretch. One pause, however long, is not enough.
+// It must have run, and starved more than its peers, in each third of the stretch. One pause is not enough.
 std::optional<Straggler> Stragglers::starved(std::size_t third) const {
   const std::vector<RankProgress> all = over(3 * third);
   if (all.size() < 2) return {};
@@ -73,6 +74,9 @@ std::optional<Straggler> Stragglers::starved(std::size_t third) const {
   for (std::size_t end = 0; end < 3 * third; end += third) {
     const auto part = between(worst.rank, end + third, end);
     if (!part || part->in_all.processor == Duration{} || starved_share(*part) < least_starved_throughout)
+      return {};
+    const std::vector<RankProgress> others = peers_of(worst, over(third, end));
+    if (others.empty() || starved_share(*part) < least_contrast_throughout * median_of(others, starved_share))
       return {};
   }
   const std::vector<RankProgress> peers = peers_of(worst, all);

@@ -37,7 +37,7 @@ class Stragglers {
   /// then of that stretch.
   [[nodiscard]] std::optional<RankProgress> between(std::uint32_t rank, std::size_t from,
                                                     std::size_t to) const;
-  [[nodiscard]] std::vector<RankProgress> over(std::size_t intervals) const;
+  [[nodiscard]] std::vector<RankProgress> over(std::size_t intervals, std::size_t ago = 0) const;
   /// Those on other machines, or on one machine all the others.
   [[nodiscard]] std::vector<RankProgress> peers_of(const RankProgress& one,
                                                    std::vector<RankProgress> all) const;
