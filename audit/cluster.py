@@ -42,7 +42,7 @@ class Cluster(Hosts):
         self.is_wrapped = self.is_varied and workload in STAMPED
         if variant:
             self.environment[f"FDSM_AUDIT_{variant.upper()}"] = "1"
-        self.archive = folder / "archive"
+        self.archive, self.durability = folder / "archive", durability
         self.notes = count()
         self.programs: dict[int, Process] = {}
         self.onlookers: dict[int, Process] = {}

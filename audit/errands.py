@@ -47,7 +47,9 @@ class Errands:
             if status == 0 or copy.exists():  # An old one may go at any time.
                 self.report.expect(Promise.ARCHIVE, status == 0, f"{copy.name} is not that step", output)
 
-    def resume(self) -> None:
+    def resume(self, on_new_cluster: bool) -> None:
+        self.clusters_lost += on_new_cluster
+        self.cluster.environment["FDSM_AUDIT_EARLIER"] = str(self.clusters_lost * ATTEMPTS_A_CLUSTER)
         self.cluster.start(self.cluster.layout.nodes)
         self.cluster.await_pulse(list(self.cluster.programs.values()), times=1)
 
@@ -60,7 +62,7 @@ class Errands:
         statuses = {launcher.wait("a launcher that was to stop") for launcher in cluster.programs.values()}
         self.report.expect(Promise.CLEAN_STOP, statuses == {STOPPED}, f"it ended with {statuses}")
         archived = step_of(copies_in(cluster.archive)[-1])
-        self.resume()
+        self.resume(on_new_cluster=cluster.durability == "memory")
         cluster.note(h.CLEAN_STOP, start)
         self.expect_restore(Promise.CLEAN_STOP, cluster.folder, start, archived)
 
@@ -79,9 +81,7 @@ class Errands:
         start, archived = time.time(), step_of(copies_in(cluster.archive)[-1])
         shutil.rmtree(cluster.dir)
         cluster.note(h.FROM_ARCHIVE, start, archived)
-        self.clusters_lost += 1
-        cluster.environment["FDSM_AUDIT_EARLIER"] = str(self.clusters_lost * ATTEMPTS_A_CLUSTER)
-        self.resume()
+        self.resume(on_new_cluster=True)
         self.expect_restore(Promise.UNARCHIVE, cluster.folder, start, archived)
 
     def branch(self) -> None:
