@@ -29,6 +29,17 @@ from the end of one window that spanned the next freeze. The scenario now waits 
 over 1 s, up to 1.4 s in the three that were printed, with no fault, at the page that all nodes of `load-disk-varied` write. It also had [one mistake of the checker's](../auditing-lending.md#wrong-guesses).
 A whole run at 73cbc6e (782 faults), and 229 more faults on `rumour` alone with default settings, had no violation.
 
+The first whole run with `steps` was at c6502c8, on 12 cores at a load of 190. It failed these rows:
+
+| rows | violations | cause |
+| --- | --- | --- |
+| Restore, dump, an outsider's strip, `--max-lost`; all in `steps-memory` | 25, 6, 32, 4 | The rig's mistake. After a clean stop that job goes on from its archive, on a cluster that numbers attempts anew, so the checker took two for one |
+| A job restarts only for a fault | 2 | Both were moves: off a host whose rank lacked a processor 94% of the time, and back onto one that had returned |
+| The job ends with success | 2 | `job-disk` was too starved to reach a checkpoint in ten restarts |
+| Waits | 45 | The three that were printed are atomics of 1.0 to 1.1 s with no fault. The rest were not read |
+
+`--sabotage keep` went unseen at first, since the logs' lines stayed in their buffers until a checkpoint. Ranks now flush some themselves.
+
 An earlier table held for **8a65a51**, with 692ce8b as the release: 559 faults and 6.4 million records. The same three
 runs had no violation of safety at c80e374 and 8b6d876 either, where all 14 kinds of sabotage failed their rows. Waits of over 1 s at the page that 72 nodes
 write come and go: six, none and five, with no change aimed at them. The late fence at 8a65a51 followed a `starve-and-cut` of its own node, and

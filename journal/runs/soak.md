@@ -60,6 +60,30 @@ In the first, the node that never failed took one more huge page in its 17th min
 The times followed the machine's other load. To tell that from ageing, a new cluster of the same build ran beside the first run's minutes 51 to 57: its steps took 349 ms and 507 of processor
 time, and the old cluster's 385 and 449.
 
+## With `fdsm_step` and an archive
+
+`ocean-step-soak --nodes 6`, on four cores that other work shared. The pacer allows 20 steps every 5 s, so the ranks often wait. There were 14 kinds of fault, and no power cut.
+Memory and descriptors are those of the node and launcher that never failed, and of the largest rank.
+
+| | 009e1c2, neighbour waits | 40e6b80, barriers |
+| --- | --- | --- |
+| Length | 70 minutes, 15,620 steps | 60 minutes, 14,420 steps |
+| Digest and kept log | The serial run's | The serial run's |
+| Faults; restarts; those in a round's calm third | 65; 31; 0 | 60; 18; 0 |
+| Verdict | Passed | **Failed**, for the node's memory |
+| The node's memory, MB | 27.4, 25.1, 25.2 | 29.9, 24.6, 29.8 |
+| The launcher's | 18.4, 18.8, 18.7 | 24.2, 25.7, 25.8 |
+| A rank's | 27.5, 27.6, 27.6 | 27.7, 27.5, 27.5 |
+| Descriptors of the three, in every third | 65; 43; 22 | 65; 43; 22 |
+| The node's mappings | 117, 123, 123 | 112, 112, 115 |
+| All folders, MB | 84, 85, 86 | 81, 85, 86 |
+| The archive's MB; all files, in every third | 13.6; 123 | 13.6; 123 |
+| Time of a step, ms | 43, 73, 44 | 139, 45, 74 |
+
+The second run's last third is 1.21 times its second, where 1.1 is allowed. It does not look like a leak: memory went back and forth between 24.5 and 30 MB, mostly with the other load,
+and was 29.9 in the first minute, never over 30.1, and 24.7 in the 59th. What holds those 5 MB was not traced. The limit is unchanged, and the run was not repeated.
+Step times followed that load too, up to 1.4 s while a whole audit shared the cores, so they cannot show a small trend.
+
 ## What could wrap
 
 | number | bits | lasts |
