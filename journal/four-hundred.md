@@ -90,7 +90,7 @@ As a job of 20 MB a rank for under half a minute, 52 hosts made 5,140 faults a s
 
 | | steps an hour | ranks compute again after, s | the next step ends after, s | steps before; the last ten |
 | --- | --- | --- | --- | --- |
-| [Overlapped](../docs/failures.png) | 1,235 | 3.5, 4.3, 4.0, 6.5 | 6.7, 7.1, 6.5, 10.6 | 1.9; 2.5 |
+| [Overlapped](failures.png) | 1,235 | 3.5, 4.3, 4.0, 6.5 | 6.7, 7.1, 6.5, 10.6 | 1.9; 2.5 |
 | [Blocking](failures-blocking.png), with the starved machines | 666 | 4.5, 3.9, 4.8, 4.9 | 20.7, 11.4, 12.5, 13.1 | 5.7; 2.7 |
 
 The target of 3 s is missed: the lease takes 1.3, new ranks start 0.6 to 1.2 s later, and the rest is their start and the restore. A lost machine's four ranks went to four machines.
