@@ -1,11 +1,72 @@
-# The figures of 0.2.0
+# The figures of each version
+
+## The figures of 0.3.0
+
+c6502c88 took turns with be5a524, three rounds, on 16 cores of an otherwise idle 32-core AMD EPYC guest (Linux 6.18), both at default settings. The fixes after c6502c88 were not timed.
+No run failed or was dropped, and every ocean gave its twin's digest. The guest waited at most 2.1 s a round for its host's cores.
+
+Each call was `bench/compare --cores 16 --scratch /var/tmp --repeats 1`, with the row and options below. To save time, a wrapper kept the twins' digests and the pace of `long-kills` from call to call.
+`long-kills` was shortened from five minutes and its MPI ran once; rows of 40 steps are short of the 200 that the targets name. be5a524's oceans ran 30 steps.
+
+| row; steps an hour unless a unit is given | runs 1; 2; 3 | beside it | ratio of medians | floor | target |
+| --- | --- | --- | --- | --- | --- |
+| `long-kills --length 190` | 67,826; 67,620; 67,368 | MPI 146,459 | 0.46 | 0.55: **missed** | 0.85 |
+| `ocean-auto` | 78,552; 84,563; 81,937 | `ocean-bare` | 1.06 | 0.95: too short to judge | 0.99 |
+| `ocean-bare` | 70,379; 77,595; 80,733 | MPI 128,152; 142,824; 146,079 | 0.54 | 0.7: **missed** | 0.95 |
+| | | be5a524 10,911; 12,154; 9,089 | 7.1, on unlike lengths | | |
+| `ocean-tcp` | 46,113; 51,238; 47,639 | MPI 88,137; 113,389; 95,060 | 0.50 | 0.6: **missed** | 0.9 |
+| `ocean-5-nodes` | 70,184; 79,232; 69,744 | `ocean-bare`'s MPI | 0.49 | 0.45: met | 0.9: missed |
+| `ocean-each-step --ocean-steps 40` | 14,409; 14,670; 14,472 | MPI, three copies 20,472; 19,514; 18,726 | 0.74 | 1.25: **missed** | 2 |
+| | | be5a524 6,691; 7,272; 5,395 | 2.2 | | |
+| `ocean-overlap --ocean-steps 40` | 17,199; 15,710; 16,836 | `ocean-each-step`'s MPI | 0.86 | 1.5: **missed** | 2 |
+| `ocean-global --ocean-steps 40` | 8,583; 9,379; 8,332 | One thread 22,340; 23,268; 23,565 | 0.37 | 1.2: **missed** | 3 |
+| `allreduce --seconds 1`, µs | 1.49; 1.52; 1.42 | MPI 2.5; 2.8; 2.8 | 0.53 of the time | 4: met | Faster: met |
+| `allreduce-tcp --seconds 1`, µs | 76.8; 78.8; 80.9 | MPI 66.8; 70.2; 67.8 | 1.16 times as long | 1.2: met, by less than the noise | Faster: missed |
+| `heat-1000-tcp`, s | 0.733; 0.482; 0.616 | MPI 0.274; 0.29; 0.276 | 2.2 times as long | 1.5: **missed** | 1 |
+| `write-disk --seconds 2`, µs | 664; 549; 614 | be5a524 893; 746; 991 | 0.69 of the time | 0.75: met | 0.5: missed |
+| `restart-rare`, s | 1.76; 1.11; 1.9 | | | 1: **missed** | 0.4 |
+| Of that, stopped | 0.828; 0.711; 0.813 | | | | |
+| Of that, slow | 0.927; 0.403; 1.09 | | | | |
+
+`ocean-auto` was faster than `ocean-bare` in each round. The cause was not traced; `ocean-bare` always ran first.
+`long-kills` is below the 0.51 of 3cb2e633 (70,481; 72,773; 73,296 beside 142,562, with `--length 255`). That was on another guest and not in turns, so it is not known whether the code became slower.
+
+| `long-kills`: 3,725 steps, digest d232607af6e1c609 | runs 1; 2; 3 | MPI |
+| --- | --- | --- |
+| Seconds | 198; 198; 199 | 91.6 |
+| Kills | 3; 3; 3 | 0 |
+| Time lost, % | 17.9; 17; 17.3 | 0.15 |
+| A step's p50, ms | 42; 44; 44 | 24 |
+| p99 | 94; 94; 104 | 30 |
+| p99.9 | 125; 126; 145 | 31 |
+| Longest | 567; 537; 1,945 | 36 |
+
+| | a step's p50, ms | its peer's | CPU seconds | its peer's |
+| --- | --- | --- | --- | --- |
+| `ocean-auto` | 43; 39; 40 | | 154; 144; 148 | |
+| `ocean-bare` | 49; 44; 42 | 28; 25; 25 | 162; 144; 138 | 98.8; 88.5; 86.7 |
+| The same, be5a524 | 317; 288; 377 | | 169; 151; 200 | |
+| `ocean-tcp` | 76; 70; 73 | 41; 31; 38 | 245; 220; 234 | 140; 109; 129 |
+| `ocean-5-nodes` | 45; 42; 47 | | 126; 113; 121 | |
+| `ocean-each-step` | 238; 229; 232 | 172; 183; 190 | 149; 145; 144 | 41.8; 38.5; 40.2 |
+| The same, be5a524 | 525; 485; 617 | | 242; 215; 284 | |
+| `ocean-overlap` | 203; 220; 202 | | 126; 132; 129 | |
+| `ocean-global` | 370; 355; 386 | 153; 151; 152 | 270; 248; 278 | 7.42; 7.15; 7.06 |
+
+| p99, µs | runs 1; 2; 3 | beside it |
+| --- | --- | --- |
+| `allreduce` | 3.1; 2.34; 2.66 | MPI 5.5; 5.3; 5.5 |
+| `allreduce-tcp` | 256; 307; 373 | MPI 138; 142; 157 |
+| `write-disk` | 1,229; 1,008; 1,360 | be5a524 1,393; 1,130; 1,589 |
+
+## The figures of 0.2.0
 
 Builds and peers took turns, row by row, on 16 cores of an otherwise idle 32-core AMD EPYC guest (Linux 6.18), three runs each. "Now" is c80e374; after the three small fixes up to 8a65a51 only the ocean was timed again, in a third sitting of four rounds.
 There were two sittings, each on a fresh guest. The first had the ocean, the patterns, the sum and the plates. The second had the rest, and three more runs of the ocean's rows with checkpoints,
 because in the first sitting's third round the guest waited 64 s for its host's cores. No run was dropped. Runs are short: 1 s, but 5 for `stores`, `locks` and `failover`, 2 for tidewater,
 and 0.3 to 0.5 for lone writes, reads, the barrier of 16 and `idle`. Every ocean gave the serial digest, the killed ones too, and each plate MPI's sum. Ratios are of medians.
 
-## Floors and targets
+### Floors and targets
 
 The ocean's figures are of steps 7 to 20, unless they say all 20.
 
@@ -28,7 +89,7 @@ The ocean's figures are of steps 7 to 20, unless they say all 20.
 | Tidewater | 25,200 faults a CPU-second, 1.20 times 692ce8b; 0.81 with `--strict` | | 50,000: missed |
 | Memory | Idle, 24.7 MB. Busy, 48.7 MB beyond the pages and a tenth in tidewater, and 46.5 in `sweep` | | 25 and 50: met by the medians; one run each took 25.05 and 52.8 |
 
-## Worse than 692ce8b
+### Worse than 692ce8b
 
 | | 692ce8b | now | cause |
 | --- | --- | --- | --- |
@@ -62,9 +123,9 @@ At 8a65a51 a step of the ocean took 233, 240, 243 and 254 ms, against 377, 337, 
 
 `fdsm bench read-fault` is timed with `prefetch=false` in both builds, since its pages otherwise arrive ahead of the loads.
 
-## Every run
+### Every run
 
-### The ocean, ms a step
+#### The ocean, ms a step
 
 | | a checkpoint each step: steps 7 to 20 | all 20 | none: steps 7 to 20 | all 20 |
 | --- | --- | --- | --- | --- |
@@ -94,7 +155,7 @@ The twin polls, with a core a rank. A random node and its rank were killed withi
 
 The 96% supposes that the host is back after those steps. If it never is, the job goes on at about 88%.
 
-### Patterns, seconds
+#### Patterns, seconds
 
 Seven small C programs that are not in the repository, from which the patterns of `fdsm bench` were drawn. The new sizes were chosen for this run, before any result.
 
@@ -115,7 +176,7 @@ Seven small C programs that are not in the repository, from which the patterns o
 | `pipeline` | 6; 420 rows of 610 | 1.68, 1.26, 1.06 | 0.34, 0.249, 0.323 | 3.9 | 0.646, 0.589, 0.625 | 0.0019, 0.0018, 0.0018 |
 | `scatter` | 5; 900 buckets of 5 | 2.61, 2.38, 2.27 | 0.0388, 0.0358, 0.0315 | 66.5 | 0.699, 0.74, 0.644 | 0.0002, 0.0002, 0.0001 |
 
-### The rest
+#### The rest
 
 Operations a second, unless a unit is given. Workloads that stand for jobs now restore, and so lend; `--strict` is what 692ce8b's did.
 
@@ -162,7 +223,123 @@ Operations a second, unless a unit is given. Workloads that stand for jobs now r
 
 Valkey's figures are from an earlier guest of the same kind, so it did not take turns with these. It ran in two of the set-ups of `bench/compare`, not all, so its best may be higher.
 
-## Not measured again
+### The tables of the manual
+
+These are 0.2.0's, unless a row says otherwise, and left the manual with 0.3.0.
+
+#### The ocean, steps an hour
+
+`fdsm-ocean --tiles 16 --fields 10 --steps 20` on 16 ranks under `fdsm run`, beside its twin on Open MPI 4.1. All give the serial digest. The figures are steps an
+hour over steps 7 to 20, and then over all 20, which includes the steps in which fdsm learns the exchange. Rows marked * have six runs.
+In one round the virtual machine was kept waiting for its host's cores, and that round holds the lowest rates of the blocking and the TCP checkpoints.
+
+| | rings; MPI over shared memory | all 20 | TCP | all 20 |
+| --- | --- | --- | --- | --- |
+| **A checkpoint each step** * | 14,900 (7,220 to 16,000) | 14,000 | 12,800 (6,560 to 14,900) | 12,100 |
+| With neighbour waits | 14,900 (14,500 to 16,400) | 13,900 | | |
+| Overlapped, which can lose two steps * | 17,700 (14,100 to 18,000) | 17,200 | 13,600 (8,680 to 15,000) | 13,200 |
+| Overlapped, with neighbour waits | 17,200 (16,700 to 17,800) | 17,100 | | |
+| The twin, syncing three copies each step * | 21,800 (19,800 to 24,000) | 21,100 | 20,000 (18,600 to 23,600) | 19,700 |
+| **No checkpoints** | 60,400 (56,300 to 62,600) | 44,900 | 38,800 (36,400 to 46,200) | 31,600 |
+| With neighbour waits | 54,100 (53,100 to 72,700) | 45,100 | | |
+| The twin, unprotected | 139,000 (111,000 to 161,000) | 136,000 | 93,800 (90,200 to 117,000) | 92,800 |
+| **`--layout global`**, no checkpoints | 10,400 (10,300 to 11,300) | 9,130 | | |
+| The same, a checkpoint each step | 6,230 (5,810 to 6,290) | 5,890 | | |
+| `--serial` on one core | 22,400 (20,800 to 22,800) | 22,300 | | |
+
+Like with like, fdsm makes 0.68 of the protected twin's rate over rings and 0.64 over TCP, and 0.43 and 0.41 of the unprotected one's.
+On plain global arrays, 16 ranks take 2.15 times as long as one thread.
+
+With a checkpoint each step, a host that is killed for good costs 2.19 s (2.05 to 2.24) over the next 20 steps, of which the longest takes 1.74 s (1.74 to 1.8).
+By arithmetic, one such loss a minute leaves 96% of the rate, if the host is then back. While two ranks share a node, steps stay 11 to 15% longer.
+
+#### Tiled arrays and collectives
+
+16 ranks. The stencil is [tiled_heat.c](../../examples/tiled_heat.c), without checkpoints. The MPI program is in C.
+
+| | rings | TCP | MPI over TCP | MPI over shared memory |
+| --- | --- | --- | --- | --- |
+| Stencil, 5000 x 5000, 80 steps, s | 1.27 (1.14 to 1.66) | 1.46 (1.22 to 1.67) | 1.16 (1.15 to 1.24) | |
+| The same in Fortran | 1.5 (1.31 to 1.71) | 1.36 (1.2 to 1.48) | | |
+| Stencil, 1000 x 1000, 2,000 steps, s | 0.509 (0.467 to 0.511) | 0.704 (0.582 to 0.741) | 0.294 (0.278 to 0.298) | |
+| The same in Fortran | 0.609 (0.548 to 0.675) | 0.896 (0.827 to 0.923) | | |
+| A sum of one double, p50, µs | 54.8 (46.6 to 60.9) | 199 (170 to 215) | 71.7 (69.1 to 76.2) | 2.9 (2.6 to 3) |
+| A barrier in the same runs, p50, µs | 47.6 (41.5 to 52.7) | 186 (158 to 203) | | |
+
+#### Programs written as for threads
+
+Small programs with no hints and next to no computing, like the [patterns](../../docs/benchmarks.md#patterns) of `fdsm bench`. Four ranks over rings, in seconds.
+
+| | rounds | fdsm | four threads | times as long |
+| --- | --- | --- | --- | --- |
+| A sum by hand, a page a rank | 1,000 | 0.149 (0.129 to 0.156) | 0.0526 (0.0494 to 0.0598) | 2.8 |
+| All read a vector that all rewrite | 300 | 0.229 (0.228 to 0.231) | 0.0603 (0.0584 to 0.0653) | 3.8 |
+| Bands of rows, with halos that straddle pages | 200 | 0.504 (0.489 to 0.516) | 0.129 (0.11 to 0.155) | 3.9 |
+| Reading a column of a neighbour's tile | 100 | 0.211 (0.177 to 0.213) | 0.0189 (0.0157 to 0.0191) | 11 |
+| Every rank updates its columns of every row | 20 | 0.304 (0.282 to 0.355) | 0.0055 (0.003 to 0.0058) | 55 |
+| A wavefront, spinning on flags | 2,048 | 0.392 (0.33 to 0.414) | 0.0031 (0.0031 to 0.0036) | 130 |
+| Single words stored all over an array | 1 | 0.0517 (0.0435 to 0.0627) | 0.0002 (0.0001 to 0.0003) | 260 |
+
+Prefetching makes each of these faster. Its replays slow `stencil` and `red-black` by a fifth to two fifths, and one pattern is faster with none of it: `fdsm bench tiles -n 16` ran [twice as fast](../planned-order.md#where-it-stands) with `--tune prefetch=false`.
+
+| `fdsm bench ...`, 16 ranks, rings | a second |
+| --- | --- |
+| `stencil`, sweeps | 319 (318 to 375) |
+| `red-black`, sweeps | 256 (246 to 287) |
+| `transpose`, matrices of 128 MB | 2.35 (2.3 to 2.51) |
+| `pointer-chase`, links | 55,300 (55,100 to 60,800) |
+| `lock-updates` | 57,500 (55,800 to 68,600) |
+
+#### Calls, beside Valkey
+
+Valkey 9.1 has two replicas. Rates are those of the better of two of its [set-ups](../../docs/benchmarks.md#beside-the-peers). It waits with `WAIT 2`, and on disk all three sync every write.
+Its figures are from another run, on a machine of the same kind.
+
+| | rings | TCP | Valkey |
+| --- | --- | --- | --- |
+| A saved 4 KB write, memory, p50, µs | 18.7 (18.7 to 22.8) | 80.9 (62 to 97.3) | 274 (223 to 299) |
+| The same, disk | 487 (446 to 487) | 565 (565 to 598) | 1,330 (1,200 to 1,390) |
+| Saturated writes a second, memory | 428,000 (427,000 to 452,000) | 238,000 (223,000 to 240,000) | 143,000 (139,000 to 146,000) |
+| The same, disk | 95,200 (91,800 to 110,000) | 94,100 (93,200 to 101,000) | 50,400 (44,200 to 53,500) |
+| `fdsm_fetch_add` a second, 150 writers, memory | 82,400 (79,300 to 95,400) | 44,900 (38,400 to 50,300) | 73,500 (65,800 to 76,800) |
+| The same, disk | 47,000 (39,600 to 54,200) | 33,300 (29,200 to 37,100) | 32,000 (26,600 to 33,300) |
+
+The 150 writers' Jain index is at least 0.99.
+
+#### Faults and contention
+
+| | rings | TCP |
+| --- | --- | --- |
+| A load from a mapped page, against private memory | 1.02 (1 to 1.31) | |
+| A cached `fdsm_read` of 8 bytes, ns | 36.4 in each run | |
+| A read fault, with `--tune prefetch=false`, p50, µs | 60.9 (55.8 to 63) | 110 (108 to 112) |
+| Zipf calls a second, 64 nodes, memory | 182,000 (152,000 to 193,000) | 56,700 (47,300 to 68,700) |
+| 150 writers of plain stores in a job, handoffs a second | 2,990 (2,860 to 3,010) | 2,560 (2,390 to 2,600) |
+| 150 writers under one lock in a job, sections a second, on an earlier build of 0.3.0 with 32 cores | 392 (379 to 428) | |
+| A write to a page that 350 nodes hold, memory, p50, ms | 3.31 (2.92 to 3.44) | |
+| Pages a second as 350 nodes reread 2,000, memory | 131,000 (108,000 to 189,000) | |
+| A barrier of 400, memory, p50, ms | 4.16 (3.77 to 4.39) | |
+
+Writers of plain stores are passed twice 3 to 17 times in 12,000 to 15,000 turns. Their Jain index in stores made is 0.91 to 0.93, and 0.83 to 0.89 over TCP.
+
+| `tidewater -n 64 --rank-size 16M` | rings | TCP | rings, `--strict` |
+| --- | --- | --- | --- |
+| Faults a second | 368,000 (365,000 to 376,000) | 249,000 (201,000 to 256,000) | 241,000 (231,000 to 253,000) |
+| Of those, on demand | 41,200 (40,800 to 42,100) | 25,700 (21,600 to 26,600) | 30,000 (28,900 to 31,500) |
+| Faults a CPU-second | 25,200 (24,900 to 26,000) | 16,600 (14,600 to 17,300) | 17,000 (16,500 to 17,400) |
+| p99.9, ms | 31.7 (31.7 to 32.2) | 48.8 (47.7 to 56.1) | 45.6 (43.5 to 48.8) |
+| Longest wait, ms | 59.8 (53 to 71.2) | 90.4 (84 to 103) | 92.6 (86.4 to 118) |
+
+#### Failures and memory
+
+| `fdsm bench ...` | rings |
+| --- | --- |
+| `failover -n 16 --rank-size 8M`: the longest wait, s | 1.37 (1.36 to 1.38) |
+| `idle`: a node with a 64 GB block, MB | 24.7 (24.5 to 25.1) |
+| `tidewater`, as above: a node beyond its pages and a tenth, MB | 48.7 (48.5 to 52.8) |
+| `sweep`: the largest node under a limit of 67 MB for pages, MB | 120 (120 to 122) |
+
+### Not measured again
 
 These are from earlier builds, and have left the manual.
 
@@ -174,14 +351,14 @@ These are from earlier builds, and have left the manual.
 | `failover` with a lease of 400 ms, in a memory file system | Longest wait 0.48 s |
 | An hour's soak on seven nodes | 55 million migrations through 709 faults. The node that never failed stayed under 34 MB, and the logs at about 10 MB a node |
 
-## Many machines, at 692ce8b
+### Many machines, at 692ce8b
 
 Its charts, and their data, are in that commit's `docs/charts`.
 
 100 machines with 4 cores each and four nodes a machine, at default settings. Single runs. The machines are joined by tunnels
 that use those cores, and they share their hosts: one build's rate varied by a factor of two within an hour.
 
-### The ocean
+#### The ocean
 
 | `fdsm-ocean --reference --steps 15`, 400 hosts | steps an hour | gain over 870cbbc | target |
 | --- | --- | --- | --- |
@@ -192,7 +369,7 @@ that use those cores, and they share their hosts: one build's rate varied by a f
 All gave the serial digest. Each of the 120 subcycles waits for the slowest of 400 saves. A run of 70 steps went through all the
 failures below to the twin's digest, at 1,047 steps an hour with no spare hosts.
 
-### Tidewater
+#### Tidewater
 
 `fdsm bench tidewater --spread-boundary --step-faults 2500`, with 160 MB a rank, 61% writes, and every value checked.
 Most faults are fetched ahead, so p50 is 40 ns in every row.
@@ -215,7 +392,7 @@ for the slowest rank's chain of unhinted reads. In short runs that took turns, t
 | A write to a page that 350 hold, on 88 machines | p50 8.8 ms; longest 34 ms |
 | 350 nodes reread 2,000 pages | 2.2 s |
 
-### Failures
+#### Failures
 
 400 tidewater clients outside a job keep every core busy, and their longest wait with no failure is 0.3 to 1 s.
 The ocean's column is from another run with the same failures.
