@@ -259,18 +259,20 @@ Task Clients::update_under_lock(Client& client, Page& page) {
   }
   // A pause between the read's answer and here lets later holders overtake this one. They must have been
   // told of a death, and this one's unlock must fail.
-  const bool overtaken = !mapped && lock.section_began > process.answered_at();
-  const auto next = lock.held_since.upper_bound(overtaken ? process.answered_at() : world_.now());
+  // Threads wake in any order, so a section dates from its first access, not from when its thread ran again.
+  const Time began = mapped ? world_.now() : process.answered_at();
+  const bool overtaken = lock.section_began > began;
+  const auto next = lock.held_since.upper_bound(began);
   const bool was_held = next != lock.held_since.begin() && std::prev(next)->second;
-  world_.require((!was_held || acquired == Outcome::holder_died) &&
-                     (!overtaken || lock.death_told > process.answered_at()),
+  world_.require((!was_held || acquired == Outcome::holder_died) && (!overtaken || lock.death_told > began),
                  "locks: node {} and another held lock {} with no word that a holder was lost",
                  raw(process.machine().id()), id);
   if (acquired == Outcome::holder_died) world_.count("locks taken after a death");
-  if (acquired == Outcome::holder_died && !overtaken) lock.death_told = world_.now();
+  if (acquired == Outcome::holder_died && !overtaken) lock.death_told = began;
   if (!overtaken) {
-    lock.held_since[world_.now()] = true;
-    lock.section_began = world_.now();
+    lock.held_since.erase(next, lock.held_since.end());  // A lost holder's unlock frees nothing.
+    lock.held_since[began] = true;
+    lock.section_began = began;
   }
   const std::uint64_t section = overtaken ? 0 : ++lock.sections;
   const std::uint64_t old = word_of(answer.bytes, word);
