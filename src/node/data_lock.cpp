@@ -110,12 +110,14 @@ Result<std::unique_ptr<DataLock>> DataLock::take(const ClusterFolder& folder, co
   FDSM_TRY(after);
   if (read_file(entry(number)) != own || last_entry(*after) != number)
     return fail(fmt::format("another host has just started node {}", raw(node)));
+  // If the copy fails, this lets go, and the ended lease tells the next taker to copy.
+  auto lock = std::make_unique<DataLock>(entry(number), holders / (self.lease + ".0"));
   if (const std::filesystem::path ended = holders / ended_lease; std::ranges::count(*after, ended) != 0) {
     FDSM_TRY(replace_by_copies(folder.data(node)));
     ::unlink(ended.c_str());
   }
   for (const std::filesystem::path& old : *before) ::unlink(old.c_str());
-  return std::make_unique<DataLock>(entry(number), holders / (self.lease + ".0"));
+  return lock;
 }
 
 Result<> DataLock::begin_lease() {

@@ -62,12 +62,13 @@ class LocalLocks(HostsTest):
         entry = self.dir / "node-0" / "holders" / "1"
         entry.write_text(entry.read_text().replace(f" {self.prefix}1 ", f" {self.prefix}20 "))
 
-    def start_first_elsewhere(self):
+    def start_first_elsewhere(self, last=0, host=5):
         self.hide_sockets()
         description = self.dir / "cluster.toml"
-        description.write_text(description.read_text().replace(f'{self.prefix}1"', f'{self.prefix}6"'))
-        up = FDSM, "cluster", "up", "--dir", self.dir, "--host", f"{self.prefix}6", "--no-wait"
-        return attempt(*up, env=self.on(5))
+        old, new = f"{self.prefix}{last + 1}", f"{self.prefix}{host + 1}"
+        description.write_text(description.read_text().replace(f'{old}"', f'{new}"'))
+        up = FDSM, "cluster", "up", "--dir", self.dir, "--host", new, "--no-wait"
+        return attempt(*up, env=self.on(host))
 
     def test_a_move_that_was_held_up_until_the_old_hosts_ran_starts_no_node_twice(self) -> None:
         status, output = self.start_first_elsewhere()
@@ -89,6 +90,16 @@ class LocalLocks(HostsTest):
         os.kill(old, signal.SIGCONT)
         eventually(lambda: old not in self.survivors(), "the old node had ended")
         self.assertIn(f" {self.prefix}6 ", (self.dir / "node-0" / "holders" / "2").read_text())
+
+    def test_a_host_that_has_no_room_for_the_copy_leaves_it_to_the_next(self) -> None:
+        self.kill_all()
+        log = self.dir / "node-0" / "data" / "log"
+        log.with_suffix(".copy").symlink_to("/dev/full")
+        with log.open() as old:
+            status, output = self.start_first_elsewhere()
+            self.assertEqual((status, "cannot copy" in output), (1, True), output)
+            status, output = self.start_first_elsewhere(last=5, host=6)
+            self.assertEqual((status, os.fstat(old.fileno()).st_nlink), (0, 0), output)
 
     def test_a_launcher_does_not_start_its_node_again_once_the_cluster_has_moved(self) -> None:
         with Background(FDSM, "run", "-n", 1, *self.where(0), "true", env=self.on(0)) as job:

@@ -17,4 +17,4 @@
   A holder has no lease to end until it has opened all its files. Trusting only an emptied entry would be ten lines, but every killed allocation would then need a person.
 - **Test:** `launch.local_locks`; in `launch.moves`, `test_a_second_allocation_is_refused_before_the_first_has_started_a_node` and the next.
 - **Cost:** A move after a kill waits 10 s. Where locks do not reach other hosts, the nodes of a host that lost power stay down until it answers again, or the user removes their `holders`.
-  So do nodes that were killed while reading their logs. Other killed nodes move after 13 s and a copy. A start on the same host waits for nothing.
+  So do nodes that were killed while copying their files or reading their logs. Other killed nodes move after 13 s and a copy. A start on the same host waits for nothing.
