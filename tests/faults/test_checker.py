@@ -170,7 +170,7 @@ class Locks(Story):
 class Soak(unittest.TestCase):
     def test_a_leak_is_found_and_a_warm_up_or_a_spike_is_not(self) -> None:
         def judged(sizes: list[float]) -> list[str]:
-            return growths([dict.fromkeys(GROWTH, 1.0) | {"elder_MB": size} for size in sizes])
+            return growths([dict.fromkeys(GROWTH, 1.0) | {"elder_MB": size} for size in sizes], GROWTH)
 
         self.assertEqual(judged([20, 25] + [30] * 55 + [90, 30, 30]), [])
         self.assertIn("elder_MB grew", judged([30 + minute / 4 for minute in range(60)])[0])
