@@ -68,6 +68,7 @@ Result<Ending> Launcher::run() {
     if (situation_.stop_signal != 0) {
       const JobRecord before = record_;
       leave_on_signal();
+      if (run_ != 0 && record_.run == run_) order_.on_record(record_);
       archive_if_all_leave(before);
       break;
     }
@@ -88,6 +89,7 @@ Result<Ending> Launcher::run() {
       pause_ = retry_pause;
       if (!result_) look_for_missed_end();
     }
+    if (run_ != 0 && record_.run == run_) order_.on_record(record_);
     // A success counts only once the record has it, so that is waited for like anything else.
     if (!result_ && own_ending_ && own_ending_->status != 0 && boot_time() > own_ending_deadline_)
       result_ = *own_ending_;
@@ -261,6 +263,7 @@ Tried<> Launcher::advance() {
   if (owes_ring_) JOB_TRY(job::ring_bell(*connection_, call_timeout_));
   owes_ring_ = false;
   if (record_.run != run_) return follow_newer_run();
+  order_.on_record(record_);
 
   if (std::string why = stop_to_ask_for(); !why.empty())
     JOB_TRY(submit(job::AskToStop{run_, std::move(why)}));
@@ -480,7 +483,6 @@ Tried<> Launcher::take_up_attempt() {
 }
 
 Tried<> Launcher::attend_attempt() {
-  order_.on_attempt(record_);
   if (!attempt_) return take_up_attempt();
   if (const std::optional<Casualty>& casualty = attempt_->casualty()) {
     // Nodes fence the bystanders with the same signal, and the cause may be out of our sight.

@@ -11,7 +11,8 @@ namespace fdsm::launch {
 
 /// The batch job that we run in. A requeued one runs its script again from the top.
 struct BatchJob {
-  std::uint64_t id = 0;  ///< Zero outside one.
+  std::uint64_t id = 0;  ///< Zero outside one. A chain's members all have their array's.
+  /// Zero in its first start, and another number in each later one. In a chain they need not rise.
   std::uint32_t requeues = 0;
   std::string array_index;  ///< Empty outside a job array.
 };
@@ -41,8 +42,8 @@ struct Order {
   std::uint32_t most_stalls = 10;
   Duration max_lost = Cadence{}.max_lost;
   StopOptions stop;
-  /// Called whenever this host reads that an attempt runs.
-  std::function<void(const job::JobRecord&)> on_attempt = [](const job::JobRecord&) {};
+  /// Called whenever this host has read the record of its run.
+  std::function<void(const job::JobRecord&)> on_record = [](const job::JobRecord&) {};
   /// Asked in each round once this host's ranks are done, if the job could start again.
   std::function<bool()> may_finish = [] { return true; };
   ArchiveOptions archive;

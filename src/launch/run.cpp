@@ -9,6 +9,7 @@
 #include "launch/slurm/batch_host_watch.h"
 #include "launch/slurm/slurm.h"
 #include "launch/story.h"
+#include "launch/systemd.h"
 #include "record/placement.h"
 #include "system/environment.h"
 #include "system/files.h"
@@ -180,7 +181,7 @@ Result<int> run_on_any_cluster(RunOptions& options, const Whereabouts& whereabou
 }
 
 Result<> complete_from_slurm(RunOptions& options) {
-  options.order.batch_job = slurm::batch_job();
+  if (options.order.batch_job.id == 0) options.order.batch_job = slurm::batch_job();
   if (options.site.slurm) options.order.step = slurm::step();
   if (options.order.ranks == 0 && options.site.slurm) options.order.ranks = slurm::tasks();
   if (options.order.ranks == 0) return fail("-n is required: how many ranks run the program");
@@ -191,18 +192,6 @@ Result<> complete_from_slurm(RunOptions& options) {
   return {};
 }
 
-/// systemd gives a unit's command again at each boot, also after a power cut and after the job has finished.
-Result<> complete_from_systemd(RunOptions& options) {
-  Order& order = options.order;
-  order.is_unit = environment_variable("SYSTEMD_EXEC_PID") == std::to_string(::getpid());
-  order.continues = order.continues || order.is_unit;
-  if (!order.is_unit || !order.fresh || options.site.dir.empty() || options.site.durability == "memory")
-    return {};
-  return fail(
-      "--fresh in a systemd unit would erase the job's checkpoint at every restart and boot; leave it out, "
-      "and give a new job a new --dir");
-}
-
 }  // namespace
 
 Result<int> run_job(RunOptions options) {
@@ -211,7 +200,7 @@ Result<int> run_job(RunOptions options) {
   if (!options.site.acts_for_host()) return 0;
   FDSM_TRY(prepare_for_stop(options.order.stop));
   FDSM_TRY(complete_from_slurm(options));
-  FDSM_TRY(complete_from_systemd(options));
+  FDSM_TRY(complete_from_systemd(options.order, options.site));
   const auto path = find_program(options.order.command.front());
   if (!path) {
     fmt::print(stderr, "fdsm: {}\n", path.error().message);

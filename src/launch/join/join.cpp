@@ -16,6 +16,7 @@
 #include "launch/reports/narrator.h"
 #include "launch/slurm/slurm.h"
 #include "launch/story.h"
+#include "launch/systemd.h"
 #include "launch/verdict.h"
 
 namespace fdsm::launch {
@@ -68,6 +69,7 @@ class Member {
     const job::JobRecord& record = enlistment_.record();
     if (!record.active()) return record.status;
     run_ = record.run;
+    order_.on_record(record);
     whereabouts.note_hosts(site_);
     environment_ = rank_environment({record.cluster, record.attempt, rank_}, order_.ranks,
                                     site_.folder.socket(connection_.node()));
@@ -275,6 +277,7 @@ Result<int> join_job(JoinOptions options) {
   const auto path = find_program(options.order.command.front());
   FDSM_TRY(path);
   options.order.batch_job = slurm::batch_job();
+  FDSM_TRY(complete_from_systemd(options.order, options.site));
   options.order.ranks = place->ranks;
   options.order.program_digest = digest_of_program(*path, options.order.command);
   options.order.surroundings = digest_of_surroundings(options.order.batch_job.array_index);

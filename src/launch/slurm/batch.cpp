@@ -69,7 +69,8 @@ Result<int> be_launcher(BatchOptions options) {
   StepNews last = StepNews::left;
   bool told = false;
   std::set<std::uint64_t> steps;
-  order.on_attempt = [&](const job::JobRecord& record) {
+  order.on_record = [&](const job::JobRecord& record) {
+    if (record.state != job::State::running) return;
     if (!std::exchange(told, true)) tell_batch(options.launch, StepNews::attempt);
     // Loading a copy changes the step too.
     if (record.filling == 0 && steps.size() < 2 && steps.insert(record.step).second && steps.size() == 2)
