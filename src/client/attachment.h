@@ -37,7 +37,10 @@ struct Attachment : fdsm_handle {
   Attachment(const Attachment&) = delete;
   Attachment& operator=(const Attachment&) = delete;
   ~Attachment() {
-    listing.reset();
+    if (listing) {
+      listing.reset();
+      private_state.forget(*this);
+    }
     own_views.stop();
     place.reset();
     if (!link->has_its_files()) std::ignore = link.release();
@@ -51,7 +54,7 @@ struct Attachment : fdsm_handle {
   std::unique_ptr<Mapping> mapping;
   OpenTiles tiles;
   Preparations preparations;
-  PrivateState private_state;
+  PrivateState& private_state = PrivateState::of(link->cluster_name());
   Steps steps;
   Huddle huddle{*link, lanes};
   Views own_views{*link};

@@ -69,7 +69,7 @@ int prepare(fdsm_t* dsm, std::uint64_t step) {
     guard.unlock();
     PrivateState::Taken taken{};
     int code = prepare_checkpoint(place.in_job ? static_cast<std::size_t>(place.ranks) : 1);
-    if (code == FDSM_OK) code = PrivateState::take_all(self, step, taken);
+    if (code == FDSM_OK) code = self.private_state.take(self, step, taken);
     guard.lock();
     place.taken = taken;
     place.flaw_in_copies.clear();
@@ -123,7 +123,7 @@ int checkpoint(fdsm_t* dsm, Purpose::Kind kind, std::uint64_t step, Occasion occ
   });
   if (code == FDSM_OK)
     return with_attachment(
-        dsm, [](Attachment& self) { return PrivateState::note_checkpoint(self), check_committed(self); });
+        dsm, [](Attachment& self) { return self.private_state.note_checkpoint(), check_committed(self); });
   return code == FDSM_INVALID && prepared != FDSM_OK ? fail(Outcome::invalid, cause) : code;
 }
 
@@ -205,7 +205,9 @@ int fdsm_checkpoint_wait(fdsm_t* dsm) {
 }
 
 int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
-  if (const int flushed = with_attachment(dsm, PrivateState::before_restore); flushed != FDSM_OK)
+  if (const int flushed =
+          with_attachment(dsm, [](Attachment& self) { return self.private_state.before_restore(); });
+      flushed != FDSM_OK)
     return flushed;
   std::uint64_t restored_step = 0;
   const int code = as_participant(dsm, [&](Attachment& self, job::Participant& participant) {
@@ -223,7 +225,7 @@ int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
     Listing::visit_all([&](Attachment& handle) {
       if (const int result = handle.tiles.after_restore(handle); result != FDSM_OK) last_failure = result;
     });
-    const int put_back = PrivateState::put_all_back(self, restored_step);
+    const int put_back = self.private_state.put_all_back(self, restored_step);
     return put_back != FDSM_OK ? put_back : last_failure;
   });
 }

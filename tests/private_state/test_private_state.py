@@ -272,6 +272,20 @@ class Variables(ScriptTest):
             run(FDSM, "load", "--dir", "d", "image.fdsm", cwd=self.folder)
             self.job(self.CHECK, "--resume", size="32M", folder="d")
 
+    def test_a_name_belongs_to_one_handle_until_that_is_detached(self):
+        self.job(
+            """
+            other = fdsm.attach(); sea, ice = numpy.ones(9), numpy.zeros(9)
+            block.protect("first", bytes_ := bytearray(1)); other.protect("heat", ice)
+            for _ in "before", "after":
+                assert "another handle" in refusal(block.protect, "heat", sea)
+                assert "another handle" in refusal(block.unprotect, "heat")
+                block.restore(); block.checkpoint(1)
+            assert all(sea) and not any(ice)
+            other.close(); block.protect("heat", sea)
+            """
+        )
+
     def test_a_process_outside_a_job_may_use_two_handles(self):
         both = "other = fdsm.attach(sys.argv[1]); u, v = numpy.zeros((2, 900))\n"
         both += "block.protect('u', u); other.protect('v', v)\n"

@@ -11,28 +11,8 @@ namespace {
 
 using arrays::Checked;
 
-/// Of all handles, which share their rank's table.
-constinit std::mutex private_state_mutex;
-[[maybe_unused]] const bool children_find_it_free =
-    run_in_children([] { new (&private_state_mutex) std::mutex; });
-
-/// A rank's process lives for one attempt, so this outlasts its handles.
-constinit bool rank_has_restored = false;
-constinit std::optional<std::uint64_t> step_last_restored;
-/// Until then, checkpoints need not look for values to carry.
-constinit bool has_met_reserve = false;
-/// From a restore until the first use of its store.
-constinit std::optional<ClusterName> cluster_with_unmarked_values;
-
-void note_restore(Attachment& caller, std::uint64_t step) {
-  const std::lock_guard lock{private_state_mutex};
-  step_last_restored = step;
-  cluster_with_unmarked_values = caller.link->cluster_name();
-  if (has_met_reserve) return;
-  const Caller::Whole whole{*caller.link, caller.timeout()};
-  const auto reserve = Reserve::open(caller);
-  has_met_reserve = reserve ? reserve->bytes() != 0 : reserve.error().code != FDSM_INVALID;
-}
+/// With those of the process's ancestors behind it. Never freed, since a handle may be detached during exit.
+constinit std::atomic<PrivateState*> newest{nullptr};
 
 int refuse_unrestored() {
   return fail(
@@ -45,40 +25,33 @@ int flush_before_cutting() {
   return flushed ? int{FDSM_OK} : fail(Outcome::invalid, flushed.error().message);
 }
 
-constexpr const char* advice_if_stale =
-    "; to begin it anew, end its protection after fdsm_restore and only then protect it, "
-    "or else start over with --fresh";
-
-Checked<void> refuse_never_taken(std::uint64_t step, const std::string& name) {
-  return arrays::refuse("the checkpoint of step " + std::to_string(step) + " lacks variable '" + name +
-                        "', which was in use before that step" + advice_if_stale);
+Checked<job::JobRecord> read_job(Attachment& self) {
+  auto job = job::read_record(*self.link);
+  if (!job) return arrays::refuse(last_error(), raw(job.error()));
+  return *job;
 }
 
-Checked<void> refuse_stale(std::uint64_t step, const RankStore::Entry& saved) {
-  return arrays::refuse("the checkpoint of step " + std::to_string(step) + " has variable '" +
-                        saved.name.data() + "' as it was at step " + std::to_string(saved.step) +
-                        advice_if_stale);
-}
-
-/// A checkpoint that another program or a load has taken may have no value, or an old one.
-Checked<void> check_taken_at(std::uint64_t step, const RankStore& store, const std::string& name) {
-  const RankStore::Entry* saved = store.value_of(name);
-  if (saved != nullptr ? saved->step == step : step == 0 || store.is_retired(name)) return {};
-  if (saved != nullptr) return refuse_stale(step, *saved);
-  return arrays::refuse("the checkpoint of step " + std::to_string(step) + " lacks variable '" + name +
-                        "'; to accept that, protect it after fdsm_restore, or else start over with --fresh");
+Checked<void> make_room(RankStore& store, std::span<const KeptFile> files) {
+  std::vector<RankStore::Wish> wishes;
+  std::ranges::transform(files, std::back_inserter(wishes), &KeptFile::wish);
+  return store.make_room(wishes);
 }
 
 }  // namespace
 
-int PrivateState::visit_all(Attachment& caller, const std::function<int(PrivateState&)>& visit) {
-  int last_failure = FDSM_OK;
-  Listing::visit_all([&](Attachment& handle) {
-    if (handle.link->cluster_name() != caller.link->cluster_name()) return;
-    const std::lock_guard lock{private_state_mutex};
-    if (const int code = visit(handle.private_state); code != FDSM_OK) last_failure = code;
-  });
-  return last_failure;
+PrivateState::PrivateState(const ClusterName& cluster, PrivateState* older)
+    : cluster_(cluster), fork_depth_(fork_depth()), older_(older) {}
+
+PrivateState& PrivateState::of(const ClusterName& cluster) {
+  for (PrivateState* first = newest;;) {
+    PrivateState* found = first;
+    while (found != nullptr && found->cluster_ != cluster) found = found->older_;
+    if (found != nullptr && found->fork_depth_ == fork_depth()) return *found;
+    std::unique_ptr<PrivateState> made{new PrivateState{cluster, first}};
+    if (found != nullptr) made->past_ = found->past_;
+    if (made->past_.as_rank) made->stage_ = Stage::restored;
+    if (newest.compare_exchange_strong(first, made.get())) return *made.release();
+  }
 }
 
 int PrivateState::with_store(Attachment& self, const Use& use) {
@@ -87,162 +60,101 @@ int PrivateState::with_store(Attachment& self, const Use& use) {
   if (!reserve) return arrays::report(reserve.error());
   auto store = RankStore::open(*reserve, static_cast<std::uint32_t>(self.place->rank));
   if (!store) return arrays::report(store.error());
-  has_met_reserve = true;
-  if (cluster_with_unmarked_values == self.link->cluster_name()) {
-    store->mark_stale(step_last_restored.value_or(0));
-    cluster_with_unmarked_values.reset();
-  }
-  const Checked<void> used = use(*reserve, *store);
+  past_.has_met_reserve = true;
+  if (std::exchange(past_.values_are_unmarked, false)) store->mark_stale(past_.restored_step.value_or(0));
+  const Checked<void> used = use(*store);
   const Checked<void> written = store->write_table();
   return !used ? arrays::report(used.error()) : !written ? arrays::report(written.error()) : FDSM_OK;
 }
 
-Checked<void> PrivateState::make_room(Reserve& reserve, RankStore& store, const Variables& variables,
-                                      std::span<KeptFile> files) {
-  if (!variables.empty()) ARRAYS_TRY(reserve.check_rank_count());
-  std::vector<RankStore::Wish> wishes;
-  for (const auto& [name, memory] : variables) {
-    if (const RankStore::Entry* saved = store.value_of(name);
-        saved != nullptr && saved->bytes != memory.size()) {
-      return arrays::refuse("variable '" + name + "' has a size of " + std::to_string(memory.size()) +
-                            " bytes, and of " + std::to_string(saved->bytes) +
-                            " in the checkpoint; give it that size, or start over with --fresh");
-    }
-    wishes.push_back({name, memory.size()});
-  }
-  for (const KeptFile& file : files) wishes.push_back(file.wish());
-  return store.make_room(wishes);
-}
-
-int PrivateState::put_back(Attachment& self, const Variables& variables, std::span<KeptFile> files,
-                           bool in_restore) {
-  return with_store(self, [&](Reserve& reserve, RankStore& store) -> Checked<void> {
-    const auto job = job::read_record(*self.link);
-    if (!job) return arrays::refuse(last_error(), raw(job.error()));
-    if (!variables.empty()) ARRAYS_TRY(reserve.check_rank_count());
-    for (const auto& [name, memory] : variables) {
-      if (in_restore && early_names_.contains(name)) ARRAYS_TRY(check_taken_at(job->step, store, name));
-      if (!store.is_stale(name)) continue;
-      const RankStore::Entry* saved = store.value_of(name);
-      if (saved == nullptr) return refuse_never_taken(job->step, name);
-      if (saved->step != job->step) return refuse_stale(job->step, *saved);
-    }
-    ARRAYS_TRY(make_room(reserve, store, variables, files));
-    for (const auto& [name, memory] : variables) {
-      if (const RankStore::Entry* saved = store.value_of(name)) {
-        ARRAYS_TRY(store.get(*saved, memory.data()));
-      } else if (const auto first = first_values_.find(name); first != first_values_.end()) {
-        std::ranges::copy(first->second, memory.begin());
-      } else {
-        first_values_.try_emplace(name, memory.begin(), memory.end());
-        const std::uint64_t step = step_last_restored.value_or(0);
-        if (!in_restore && step != 0 && !ended_names_.contains(name)) {
-          say("the checkpoint of step " + std::to_string(step) + " lacks variable '" + name,
-              "' of rank " + std::to_string(self.place->rank), ", so it keeps its first values");
-        }
-      }
-    }
-    for (KeptFile& file : files) ARRAYS_TRY(file.put_back(self, reserve, *job));
-    return {};
-  });
-}
-
-void PrivateState::catch_up(Attachment& self) {
-  if (const std::lock_guard lock{private_state_mutex}; stage_ == Stage::restored) return;
-  bool restored = false;
-  std::ignore = visit_all(self, [&](PrivateState& other) {
-    restored = restored || other.stage_ == Stage::restored;
-    return FDSM_OK;
-  });
-  const std::lock_guard lock{private_state_mutex};
-  if (stage_ != Stage::refused && (restored || (self.place->in_job && rank_has_restored)))
-    stage_ = Stage::restored;
-}
-
 int PrivateState::protect(Attachment& self, const std::string& name, std::span<std::byte> memory) {
-  catch_up(self);
-  const std::lock_guard lock{private_state_mutex};
-  if (const auto known = variables_.find(name); known != variables_.end()) {
-    if (known->second.size() == memory.size()) return known->second = memory, FDSM_OK;
-    return fail(Outcome::invalid, "variable '" + name + "' is protected with a size of " +
-                                      std::to_string(known->second.size()) + " bytes, not " +
-                                      std::to_string(memory.size()) +
-                                      "; to change that, end its protection first");
+  const std::lock_guard lock{mutex_};
+  const Variables::Variable variable{memory, &self};
+  if (variables_.has(name)) {
+    const auto moved =
+        variables_.check_own(name, self).and_then([&] { return variables_.move(name, variable); });
+    return moved ? FDSM_OK : arrays::report(moved.error());
   }
   // Without a mapping, as under Valgrind, each checkpoint waits for its pages to be saved.
   if (void* base = nullptr; Mapping::current() == nullptr) (void)fdsm_map(&self, &base);
-  const int code = stage_ == Stage::restored ? put_back(self, {{name, memory}}, {}, false) : FDSM_OK;
-  if (stage_ != Stage::restored) early_names_.insert(name);
-  if (code == FDSM_OK) variables_.emplace(name, memory);
-  return code;
+  if (stage_ != Stage::restored) return variables_.add_early(name, variable), FDSM_OK;
+  return with_store(self, [&](RankStore& store) {
+    return read_job(self).and_then(
+        [&](const job::JobRecord& job) { return variables_.add_late(store, job.step, name, variable); });
+  });
 }
 
 int PrivateState::release(Attachment& self, const std::string& name) {
-  catch_up(self);
-  const std::lock_guard lock{private_state_mutex};
-  variables_.erase(name);
-  first_values_.erase(name);
-  ended_names_.insert(name);
-  if (stage_ == Stage::registering || stage_ == Stage::refused) return early_names_.erase(name), FDSM_OK;
-  return with_store(self, [&](Reserve&, RankStore& store) {
-    return early_names_.contains(name) ? store.retire(name) : store.drop(name);
+  const std::lock_guard lock{mutex_};
+  if (const auto own = variables_.check_own(name, self); !own) return arrays::report(own.error());
+  variables_.end(name);
+  if (stage_ == Stage::registering || stage_ == Stage::refused) return variables_.withdraw(name), FDSM_OK;
+  return with_store(self, [&](RankStore& store) { return variables_.drop(store, name); });
+}
+
+int PrivateState::put_files_back(Attachment& self, std::span<KeptFile> files) {
+  if (files.empty()) return FDSM_OK;
+  return with_store(self, [&](RankStore& store) -> Checked<void> {
+    const auto job = read_job(self);
+    ARRAYS_TRY(job);
+    ARRAYS_TRY(make_room(store, files));
+    for (KeptFile& file : files) ARRAYS_TRY(file.put_back(self, store.reserve(), *job));
+    return {};
   });
 }
 
 int PrivateState::keep_file(Attachment& self, const char* path) {
   auto file = KeptFile::at(path);
   if (!file) return arrays::report(file.error());
-  catch_up(self);
-  const std::lock_guard lock{private_state_mutex};
-  if (std::ranges::count(files_, file->path(), &KeptFile::path) != 0) return FDSM_OK;
+  const std::lock_guard lock{mutex_};
+  if (const auto kept = handles_of_files_.find(file->path()); kept != handles_of_files_.end())
+    return kept->second.insert(&self), FDSM_OK;
   if (stage_ == Stage::restored) {
     if (const int code = flush_before_cutting(); code != FDSM_OK) return code;
-    if (const int code = put_back(self, {}, {&*file, 1}, false); code != FDSM_OK) return code;
+    if (const int code = put_files_back(self, {&*file, 1}); code != FDSM_OK) return code;
   } else if (stage_ == Stage::registering && self.place->in_job) {
     if (const int code = flush_before_cutting(); code != FDSM_OK) return code;
     const auto whole = Caller::Whole::to_the_end(*self.link);
-    const auto job = job::read_record(*self.link);
-    if (!job) return raw(job.error());
-    if (const auto begun = file->begin_attempt(self, *job); !begun) return arrays::report(begun.error());
+    const auto begun =
+        read_job(self).and_then([&](const auto& job) { return file->begin_attempt(self, job); });
+    if (!begun) return arrays::report(begun.error());
   }
+  handles_of_files_[file->path()] = {&self};
   files_.push_back(std::move(*file));
   return FDSM_OK;
 }
 
-int PrivateState::carry_unprotected(Attachment& caller, std::uint64_t step, Taken& taken) {
-  // Only a restore shows that these steps follow the ones at which the values were taken.
-  if (const std::lock_guard lock{private_state_mutex}; !has_met_reserve || !step_last_restored)
-    return FDSM_OK;
-  std::set<std::string> names;
-  std::ignore = visit_all(caller, [&](PrivateState& state) {
-    for (const auto& [name, memory] : state.variables_) names.insert(name);
-    return FDSM_OK;
-  });
-  const std::lock_guard lock{private_state_mutex};
-  return with_store(caller, [&](Reserve& reserve, RankStore& store) {
-    // Those of another rank count are not this rank's.
-    if (!reserve.check_rank_count()) return Checked<void>{};
-    if (!store.entries().empty()) taken = Taken::variables;
-    return store.carry_all_but(names, step);
-  });
+void PrivateState::forget(const Attachment& handle) {
+  bool is_last = true;
+  Listing::visit_all([&](Attachment& other) { is_last = is_last && &other.private_state != this; });
+  const std::lock_guard lock{mutex_};
+  variables_.forget(handle);
+  for (auto& [path, handles] : handles_of_files_) handles.erase(&handle);
+  std::erase_if(handles_of_files_, [](const auto& kept) { return kept.second.empty(); });
+  std::erase_if(files_, [&](const KeptFile& file) { return !handles_of_files_.contains(file.path()); });
+  // A rank's process lives for one attempt, so its restore outlasts its handles.
+  if (!is_last || past_.as_rank) return;
+  stage_ = Stage::registering;
+  variables_ = {};
 }
 
-int PrivateState::take_all(Attachment& caller, std::uint64_t step, Taken& taken) {
-  if (const int code = carry_unprotected(caller, step, taken); code != FDSM_OK) return code;
-  return visit_all(caller, [&](PrivateState& state) -> int {
-    if (state.stage_ == Stage::refused) return refuse_unrestored();
-    if (state.stage_ == Stage::registering) state.stage_ = Stage::checkpointed;
-    if (state.empty()) return FDSM_OK;
-    taken = std::max(taken, state.variables_.empty() ? Taken::files : Taken::variables);
-    return with_store(caller, [&](Reserve& reserve, RankStore& store) -> Checked<void> {
-      ARRAYS_TRY(make_room(reserve, store, state.variables_, state.files_));
-      for (KeptFile& file : state.files_) ARRAYS_TRY(file.take(caller, store, step));
-      if (state.variables_.empty()) return {};
-      // First, since a write or an atomic waits until all earlier stores are saved.
-      ARRAYS_TRY(store.write_table().and_then([&] { return reserve.fix_rank_count(); }));
-      for (const auto& [name, memory] : state.variables_) ARRAYS_TRY(store.put(name, memory.data(), step));
-      return {};
-    });
+int PrivateState::take(Attachment& self, std::uint64_t step, Taken& taken) {
+  const std::lock_guard lock{mutex_};
+  if (stage_ == Stage::refused) return refuse_unrestored();
+  if (stage_ == Stage::registering) stage_ = Stage::checkpointed;
+  // Only a restore shows that these steps follow the ones at which the values were taken.
+  const bool carries = past_.has_met_reserve && past_.restored_step;
+  if (!carries && variables_.empty() && files_.empty()) return FDSM_OK;
+  taken = !variables_.empty() ? Taken::variables : !files_.empty() ? Taken::files : Taken::nothing;
+  return with_store(self, [&](RankStore& store) -> Checked<void> {
+    // Those of another rank count are not this rank's.
+    if (carries && store.reserve().check_rank_count()) {
+      if (!store.entries().empty()) taken = Taken::variables;
+      ARRAYS_TRY(store.carry_all_but(variables_.names(), step));
+    }
+    ARRAYS_TRY(make_room(store, files_));
+    for (KeptFile& file : files_) ARRAYS_TRY(file.take(self, store, step));
+    return variables_.take(store, step);
   });
 }
 
@@ -260,23 +172,35 @@ int PrivateState::check_copies(Attachment& caller, Taken taken) {
   return intact ? FDSM_OK : arrays::report(intact.error());
 }
 
-void PrivateState::note_checkpoint(Attachment& caller) {
-  std::ignore = visit_all(caller, [](PrivateState& state) { return state.first_values_.clear(), FDSM_OK; });
+void PrivateState::note_checkpoint() {
+  const std::lock_guard lock{mutex_};
+  variables_.note_checkpoint();
 }
 
-int PrivateState::before_restore(Attachment& caller) {
-  return visit_all(
-      caller, [](PrivateState& state) { return state.files_.empty() ? FDSM_OK : flush_before_cutting(); });
+int PrivateState::before_restore() {
+  const std::lock_guard lock{mutex_};
+  return files_.empty() ? FDSM_OK : flush_before_cutting();
 }
 
-int PrivateState::put_all_back(Attachment& caller, std::uint64_t step) {
-  note_restore(caller, step);
-  return visit_all(caller, [&](PrivateState& state) {
-    const int code = state.empty() ? FDSM_OK : state.put_back(caller, state.variables_, state.files_, true);
-    state.stage_ = code == FDSM_OK ? Stage::restored : Stage::refused;
-    if (caller.place->in_job) rank_has_restored = true;
-    return code;
-  });
+void PrivateState::note_restore(Attachment& self, std::uint64_t step) {
+  variables_.note_restore(step);
+  past_.restored_step = step;
+  past_.as_rank = self.place->in_job;
+  past_.values_are_unmarked = true;
+  if (past_.has_met_reserve) return;
+  const Caller::Whole whole{*self.link, self.timeout()};
+  const auto reserve = Reserve::open(self);
+  past_.has_met_reserve = reserve ? reserve->bytes() != 0 : reserve.error().code != FDSM_INVALID;
+}
+
+int PrivateState::put_all_back(Attachment& self, std::uint64_t step) {
+  const std::lock_guard lock{mutex_};
+  note_restore(self, step);
+  const auto put_variables_back = [&](RankStore& store) { return variables_.put_all_back(store, step); };
+  int code = variables_.empty() ? FDSM_OK : with_store(self, put_variables_back);
+  if (code == FDSM_OK) code = put_files_back(self, files_);
+  stage_ = code == FDSM_OK ? Stage::restored : Stage::refused;
+  return code;
 }
 
 }  // namespace fdsm

@@ -1,32 +1,39 @@
-// What a handle has been given by fdsm_protect and fdsm_keep_file. See docs/private-state.md.
+// What a process has been given by fdsm_protect and fdsm_keep_file. See docs/private-state.md.
 #pragma once
 
 #include <functional>
-#include <map>
-#include <set>
+#include <mutex>
 
+#include "channel/handshake.h"
 #include "client/output/kept_file.h"
+#include "client/reserve/variables.h"
 
 namespace fdsm {
 
+/// One for all of a process's handles to a cluster, since they share their rank's table. `self` is the one
+/// through which the call has come.
+///
 /// The calls return codes of the C API. No timeout limits them, since they must not be left half done.
 class PrivateState {
  public:
+  [[nodiscard]] static PrivateState& of(const ClusterName& cluster);
+
   [[nodiscard]] int protect(Attachment& self, const std::string& name, std::span<std::byte> memory);
   [[nodiscard]] int release(Attachment& self, const std::string& name);
   [[nodiscard]] int keep_file(Attachment& self, const char* path);
+  /// What was given through a handle ends with it. Call this once it is no longer listed.
+  void forget(const Attachment& handle);
 
-  // For all the process's handles to that one's cluster.
   enum class Taken : std::uint8_t { nothing, files, variables };
   /// Copies it into the block, once the process's output has been flushed for a checkpoint.
-  [[nodiscard]] static int take_all(Attachment& caller, std::uint64_t step, Taken& taken);
+  [[nodiscard]] int take(Attachment& self, std::uint64_t step, Taken& taken);
   /// Whether a restore would find all that intact. It may be called while stores are held back.
   [[nodiscard]] static int check_copies(Attachment& caller, Taken taken);
   /// After any checkpoint that has succeeded.
-  static void note_checkpoint(Attachment& caller);
+  void note_checkpoint();
   /// A rank must not flush old lines into a file that another has just cut.
-  [[nodiscard]] static int before_restore(Attachment& caller);
-  [[nodiscard]] static int put_all_back(Attachment& caller, std::uint64_t step);
+  [[nodiscard]] int before_restore();
+  [[nodiscard]] int put_all_back(Attachment& self, std::uint64_t step);
 
  private:
   enum class Stage : std::uint8_t {
@@ -35,29 +42,30 @@ class PrivateState {
     restored,      ///< What is registered now is put back at once.
     refused,       ///< The block was restored and this was not, so a checkpoint would mix two steps.
   };
-  using Variables = std::map<std::string, std::span<std::byte>>;
-  using Use = std::function<arrays::Checked<void>(Reserve&, RankStore&)>;
+  /// What a child of fork takes over.
+  struct Past {
+    std::optional<std::uint64_t> restored_step;
+    bool as_rank = false;              ///< That restore was a job's.
+    bool has_met_reserve = false;      ///< Until then, checkpoints need not look for values to carry.
+    bool values_are_unmarked = false;  ///< From a restore until the first use of the store.
+  };
+  using Use = std::function<arrays::Checked<void>(RankStore&)>;
 
-  [[nodiscard]] bool empty() const { return variables_.empty() && files_.empty(); }
-  [[nodiscard]] static int visit_all(Attachment& caller, const std::function<int(PrivateState&)>& visit);
-  [[nodiscard]] static int with_store(Attachment& self, const Use& use);
-  [[nodiscard]] static arrays::Checked<void> make_room(Reserve& reserve, RankStore& store,
-                                                       const Variables& variables, std::span<KeptFile> files);
-  [[nodiscard]] static int carry_unprotected(Attachment& caller, std::uint64_t step, Taken& taken);
-  /// For a handle that was attached after the process's restore.
-  void catch_up(Attachment& self);
-  [[nodiscard]] int put_back(Attachment& self, const Variables& variables, std::span<KeptFile> files,
-                             bool in_restore);
+  PrivateState(const ClusterName& cluster, PrivateState* older);
+  [[nodiscard]] int with_store(Attachment& self, const Use& use);
+  [[nodiscard]] int put_files_back(Attachment& self, std::span<KeptFile> files);
+  void note_restore(Attachment& self, std::uint64_t step);
 
+  const ClusterName cluster_;
+  const std::uint64_t fork_depth_;
+  PrivateState* const older_;
+
+  std::mutex mutex_;
   Stage stage_ = Stage::registering;
+  Past past_;
   Variables variables_;
-  /// Protected before the restore. The next attempt's will need them, even if their protection has ended.
-  std::set<std::string> early_names_;
-  /// Whose protection has been ended, so that it is no news if they have no value.
-  std::set<std::string> ended_names_;
-  /// Of variables that no checkpoint has yet, in case a restore comes before one.
-  std::map<std::string, std::vector<std::byte>> first_values_;
   std::vector<KeptFile> files_;
+  std::map<std::filesystem::path, std::set<const Attachment*>> handles_of_files_;
 };
 
 }  // namespace fdsm

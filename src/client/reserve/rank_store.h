@@ -30,6 +30,8 @@ class RankStore {
 
   [[nodiscard]] static arrays::Checked<RankStore> open(Reserve& reserve, std::uint32_t rank);
 
+  [[nodiscard]] Reserve& reserve() const { return *reserve_; }
+  [[nodiscard]] std::uint32_t rank() const { return rank_; }
   /// Null unless it has a value. Valid until the next change.
   [[nodiscard]] const Entry* value_of(std::string_view name) const;
   [[nodiscard]] std::span<const Entry> entries() const { return entries_; }
