@@ -22,7 +22,14 @@ enum class Block : std::uint8_t {
   loading,
   /// A checkpoint is being taken of a settled block. Writes wait, and call it off if it takes too long.
   keeping,
+  /// Ranks load a copy from an archive, or were cut short. Their checkpoint makes it `held`.
+  filling,
 };
+
+/// It may hold only part of what is being loaded, so programs get none of it.
+[[nodiscard]] constexpr bool is_partly_loaded(Block block) {
+  return block == Block::loading || block == Block::filling;
+}
 
 struct BlockState {
   std::uint32_t changes = 0;  ///< Rises with each.
@@ -54,6 +61,11 @@ enum class BlockUse : std::uint8_t { write, checkpoint, restore, copy, job };
     return "the block is being loaded, or a load was cut short; load it again, go back to the last "
            "checkpoint "
            "with `fdsm dump --restore`, or erase it with `fdsm run --fresh`";
+  }
+  if (block == Block::filling) {
+    return "a load from an archive is under way, or was cut short. Give its `fdsm run --archive` again, load "
+           "an "
+           "image, or erase the block with `fdsm run --fresh`";
   }
   return {};
 }

@@ -315,11 +315,10 @@ job::Event job_start(const JobRecord& record, const Order& order, bool erasure_r
   note_erasures(event, record, order, erasure_repeats);
   std::random_device random;
   event.lineage = std::uniform_int_distribution<std::uint64_t>{1}(random);
-  if (order.archived.newest) event.copy_seen = order.archived.newest->number;
+  event.job_id = event.run_id = std::uniform_int_distribution<std::uint64_t>{}(random) | 1;
   if (copy == nullptr) return event;
-  event.steps_before = copy->manifest.steps_before;
   event.start = order.blank ? Start::blank : Start::erase;
-  event.filling = copy->number;
+  event.filling = {copy->number, copy->manifest.steps_before};
   event.branches = !order.archived.newest;
   event.origin = event.branches ? origin_of(order.archive) : copy->manifest.origin;
   if (!event.branches) event.lineage = copy->manifest.lineage;

@@ -1,6 +1,7 @@
 #include <utility>
 
 #include "core/invariant.h"
+#include "record/ancestry.h"
 #include "record/events.h"
 #include "record/placement.h"
 
@@ -60,7 +61,14 @@ void order_rewind(JobRecord& record) {
   record.rewinding = record.has_checkpoint;
 }
 
+/// The next checkpoint is no job's.
+void pass_to_outsiders(JobRecord& record) {
+  if (record.run_id % 2 == 0 && record.run_id != 0) return;
+  record.job_id = record.run_id = 2 * (record.run_id + record.cluster + record.revision);
+}
+
 void note_checkpoint(JobRecord& record, std::uint64_t step, bool lent) {
+  if (record.filling == 0 || record.legs.empty()) extend_legs(record);
   record.checkpoint += lent ? 1 : numbers_unless_lent;
   record.changes_at_checkpoint = record.block.changes;
   if (record.has_checkpoint && record.filling == 0 && step <= record.step)
@@ -109,12 +117,12 @@ void finish_job(JobRecord& record) {
 void end_run(JobRecord& record, State state, int status, std::string_view why) {
   const std::string stopped_at = "it has stopped at step " + std::to_string(record.step) +
                                  ", which is saved" +
-                                 (record.restores ? "; --continue goes on from there" : "");
+                                 (record.ranks_restore() ? "; --continue goes on from there" : "");
   if (record.stop == Stop::saved)
     std::tie(state, status, why) = std::tuple{State::failed, stopped_status, std::string_view{stopped_at}};
-  if (record.stop == Stop::saved) record.filling = 0;
+  if (record.block.now == Block::held) record.filling = 0;  // All of the copy is in the checkpoint.
   if (state == State::finished && record.unattached == 0) finish_job(record);
-  if (record.held() && !record.has_checkpoint) set_block(record, Block::settled);
+  if (record.block.now == Block::held && !record.has_checkpoint) set_block(record, Block::settled);
   record.state = state;
   record.move = Stop::none;
   record.status = static_cast<std::uint8_t>(status);
@@ -161,7 +169,7 @@ void finish_filling(JobRecord& record) {
 
 /// Why the job cannot start again, or nothing.
 std::string bar_to_restart(const JobRecord& record, std::uint32_t most_stalls) {
-  if (!record.restores) return "and the job cannot start again because it never called fdsm_restore";
+  if (!record.ranks_restore()) return "and the job cannot start again because it never called fdsm_restore";
   if (!record.can_restart())
     return "and the job cannot start again because it had changed the block before its first checkpoint was "
            "saved";
@@ -226,6 +234,15 @@ void erase(JobRecord& record) {
   pin(record, 0);
 }
 
+void expect_copy(JobRecord& record, const Filling& copy) {
+  record.filling = copy.number;
+  record.steps_before = copy.steps_before;
+  record.legs = copy.legs;
+}
+
+/// Of a block that has just been made, erased or put back.
+Block state_at_rest(const JobRecord& record) { return record.filling != 0 ? Block::filling : Block::settled; }
+
 Verdict on(JobRecord& record, const BeginJob& event) {
   using Start = BeginJob::Start;
   if (record.revision != event.revision || record.state != State::starting || record.begun) return overtaken;
@@ -245,12 +262,14 @@ Verdict on(JobRecord& record, const BeginJob& event) {
     record.lineage = event.lineage;
     record.origin = event.origin;
   }
-  record.filling = anew ? event.filling : 0;
+  record.run_id = event.run_id;
+  record.job_id = event.job_id;
+  if (anew) expect_copy(record, event.filling);
+  if (event.start == Start::blank && record.filling != 0) set_block(record, Block::filling);
+  if (record.has_checkpoint && record.legs.empty()) extend_legs(record);
   record.branches = event.branches;
-  if (anew) record.steps_before = event.steps_before;
-  if (anew || event.copy_seen != 0) record.copy_seen = event.copy_seen;
   const bool goes_on = event.same_job && !anew;
-  if (!goes_on) record.restores = false;
+  if (!goes_on) record.restores = event.restores;
   if (goes_on && !record.last_job.finished) {
     if (record.previous_status != stopped_status) record.cadence.note_failure();
   } else {
@@ -266,12 +285,18 @@ Verdict on(JobRecord& record, const BeginJob& event) {
   return accepted;
 }
 
+Verdict on(JobRecord& record, const FallBack& event) {
+  if (!record.runs(event.attempt) || !record.half_filled() || event.filling.number == 0) return overtaken;
+  expect_copy(record, event.filling);
+  return accepted;
+}
+
 Verdict on(JobRecord& record, const BeginAttempt& event) {
   if (record.run != event.run || !is_at(record, {State::starting, event.last_attempt})) return overtaken;
   if (!record.begun || record.restore != event.restore) return overtaken;
   if (record.erasing()) settle(record);
   if (record.rewinding) finish_rewind(record);
-  if (!record.held()) set_block(record, Block::settled);
+  if (!record.held()) set_block(record, state_at_rest(record));
   record.state = State::running;
   record.attempt = std::max(record.attempt, event.ended) + 1;
   ++record.attempts;
@@ -359,7 +384,8 @@ Verdict on(JobRecord& record, const EndRun& event) {
     return accepted;
   }
   if (event.status == 0 && record.filling != 0 && record.stop != Stop::saved) {
-    if (record.state != State::running || !record.attempt_restored() || !record.held()) return overtaken;
+    if (record.state != State::running || !record.attempt_restored() || record.block.now != Block::held)
+      return overtaken;
     finish_filling(record);
     return accepted;
   }
@@ -415,10 +441,10 @@ Verdict on(JobRecord& record, const NoteMove&) {
 
 Verdict on(JobRecord& record, const HoldBlock& event) {
   if (!record.runs(event.attempt)) return overtaken;
-  record.restores = true;
+  if (record.filling == 0) record.restores = true;
   if (record.has_checkpoint) record.contents = Contents::mid_step;
   set_exclusive(record, true);
-  set_block(record, Block::held);
+  if (!record.held()) set_block(record, Block::held);
   return accepted;
 }
 
@@ -463,10 +489,12 @@ Verdict on(JobRecord& record, const Commit& event) {
   if (!entitled(record, event.attempt) || (event.closed && record.block != *event.closed)) return overtaken;
   // A shard that ran the restore later would drop this checkpoint's versions.
   if (alone && (record.rewinding || record.held() || record.erasing())) return overtaken;
+  if (alone) pass_to_outsiders(record);
+  if (alone) record.filling = 0;
+  if (record.half_filled() && !event.for_restore) set_block(record, Block::held);
   note_checkpoint(record, event.step, event.lent);
   record.cadence = event.cadence.value_or(record.cadence);
   record.rewinding = event.for_restore;
-  if (alone) record.filling = 0;
   record.at_start = event.for_restore || record.filling != 0;
   if (event.stops) (record.stop != Stop::none ? record.stop : record.move) = Stop::saved;
   if (record.held()) {
@@ -484,7 +512,8 @@ Verdict on(JobRecord& record, const Commit& event) {
 
 Verdict on(JobRecord& record, const OrderLoneRestore& event) {
   const bool closed = record.held() || record.loading() || record.block.now == Block::restoring;
-  if (record.active() || record.block != event.closed || !closed) return overtaken;
+  if (record.active() || record.block != event.closed || !closed || record.half_filled()) return overtaken;
+  if (!record.has_checkpoint) pass_to_outsiders(record);
   if (!record.has_checkpoint) note_checkpoint(record, 0, false);
   order_rewind(record);
   give_up(record);
@@ -502,7 +531,7 @@ Verdict on(JobRecord& record, const Rewound& event) {
 // Dumps' and loads' events.
 
 Verdict on(JobRecord& record, const AcceptLoss&) {
-  if (record.active()) return overtaken;
+  if (record.active() || record.half_filled()) return overtaken;
   accept_loss(record);
   return accepted;
 }
@@ -564,7 +593,8 @@ Verdict on(JobRecord& record, const UndoLoad& event) {
   if (record.block != event.seen.block || !record.loading()) return overtaken;
   // The restore's answer may have been that of an earlier call, which had timed out.
   if (record.restore == event.seen.milestones.restore || record.rewinding) return overtaken;
-  set_block(record, Block::settled);
+  set_block(record, state_at_rest(record));
+  if (record.half_filled()) record.contents = Contents::mid_step;
   return accepted;
 }
 

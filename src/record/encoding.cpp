@@ -3,15 +3,21 @@
 #include <climits>
 
 #include "core/invariant.h"
+#include "record/ancestry.h"
 #include "record/older_formats.h"
 #include "record/placement.h"
 
 namespace fdsm::job {
 namespace {
 
-constexpr std::uint64_t current_format = 0x3462'6f6a'6d73'6466;  // "fdsmjob4"
-/// The fields of fixed size end before here, and zeros follow them.
-constexpr std::size_t sets_at = 512;
+struct Format {
+  std::uint64_t name;
+  std::size_t sets_at;  ///< The fields of fixed size end before here, and zeros follow them.
+};
+constexpr Format fourth_format{0x3462'6f6a'6d73'6466, 512};   // "fdsmjob4"
+constexpr Format current_format{0x3562'6f6a'6d73'6466, 414};  // "fdsmjob5"
+/// These come before the end of the command. It is the room that the fourth format left empty.
+constexpr std::size_t fewest_legs = 6;
 using Length = std::uint16_t;
 
 /// The stored order. A new field goes at the end, and is zero in the records from before it.
@@ -31,6 +37,7 @@ void for_each_field(Record& r, Visit&& visit) {
       r.changes_at_checkpoint, r.rewinding, r.load.target, r.load.names_before, r.load.names);
   all(r.unattached, r.cadence.max_lost, r.cadence.cost, r.cadence.uptime, r.cadence.between_failures);
   all(r.stop, r.lineage, r.origin, r.filling, r.branches, r.at_start, r.move, r.copy_seen, r.steps_before);
+  all(r.run_id, r.job_id);
 }
 
 /// A bit a node, without the zero bytes at the end.
@@ -67,6 +74,16 @@ struct Writer {
     (*this)(static_cast<Length>(edges.count()));
     if (edges.none()) return;
     for (const NodeId edge : members(edges)) (*this)(static_cast<Length>(edge));
+  }
+  /// The last ones: as many as leave `spare` bytes, but no fewer than `fewest_legs`.
+  void legs(std::span<const Leg> all, std::size_t spare) {
+    const std::size_t room = page.size() - std::min(page.size(), at + sizeof(Length) + spare);
+    all = all.last(std::min(all.size(), std::max(room / sizeof(Leg), fewest_legs)));
+    (*this)(static_cast<Length>(all.size()));
+    for (const auto& [run_id, from] : all) {
+      (*this)(run_id);
+      (*this)(from);
+    }
   }
   /// The newest first, and as many as fit.
   void restarts(const std::vector<Restart>& all) {
@@ -126,6 +143,17 @@ struct Reader {
     }
     return set;
   }
+  std::vector<Leg> legs() {
+    Length count = 0;
+    (*this)(count);
+    whole = whole && count <= most_legs;
+    std::vector<Leg> all(whole ? count : 0);
+    for (auto& [run_id, from] : all) {
+      (*this)(run_id);
+      (*this)(from);
+    }
+    return all;
+  }
   std::vector<Restart> restarts() {
     for (std::vector<Restart> all;;) {
       Restart one;
@@ -139,19 +167,29 @@ struct Reader {
   }
 };
 
+void upgrade_fourth(JobRecord& record) {
+  infer_ancestry(record);
+  if (record.filling == 0 || record.erasing() || record.loading()) return;
+  record.block = record.block.followed_by(Block::filling);
+  if (record.has_checkpoint) record.contents = Contents::mid_step;
+}
+
 }  // namespace
 
 std::array<std::byte, page_size> encode(const JobRecord& record) {
   Writer writer;
   writer(record.revision);
-  writer(current_format);
+  writer(current_format.name);
   for_each_field(record, writer);
-  INVARIANT(writer.at <= sets_at, "the job record has too many fields");
-  writer.at = sets_at;
+  INVARIANT(writer.at <= current_format.sets_at, "the job record has too many fields");
+  writer.at = current_format.sets_at;
   for (const NodeSet* set : {&record.launchers, &record.usable, &record.placed}) writer.bytes(bits_of(*set));
   writer.bytes(record.reason.get());
   const std::size_t edges = edges_of(record.drained).count() + edges_of(record.slow).count();
-  writer.bytes(record.command.get(), edges == 0 ? 0 : sizeof(Length) * (2 + edges));
+  const std::size_t for_ranges = edges == 0 ? 0 : sizeof(Length) * (2 + edges);
+  const std::string command = record.command.get();
+  writer.legs(record.legs, sizeof(Length) + command.size() + for_ranges);
+  writer.bytes(command, for_ranges);
   for (const NodeSet* set : {&record.drained, &record.slow}) writer.ranges(*set);
   writer.restarts(record.restarts);
   return writer.page;
@@ -164,16 +202,19 @@ std::optional<JobRecord> decode(std::span<const std::byte, page_size> page) {
   reader(record.revision);
   reader(format);
   if (record.revision == 0) return record;
-  if (format != current_format) return decode_older(page);
+  const bool is_fourth = format == fourth_format.name;
+  if (format != current_format.name && !is_fourth) return decode_older(page);
   for_each_field(record, reader);
-  reader.rest = page.subspan(sets_at);
+  reader.rest = page.subspan((is_fourth ? fourth_format : current_format).sets_at);
   for (NodeSet* set : {&record.launchers, &record.usable, &record.placed}) *set = reader.nodes();
   record.reason.set(reader.bytes());
+  if (!is_fourth) record.legs = reader.legs();
   record.command.set(reader.bytes());
   if (!reader.whole) return std::nullopt;
   // An earlier version's page may end here, and the rest then reads as zeros.
   for (NodeSet* set : {&record.drained, &record.slow}) *set = reader.ranges();
   record.restarts = reader.restarts();
+  if (is_fourth) upgrade_fourth(record);
   return record;
 }
 

@@ -31,6 +31,13 @@ struct BeginRun {
   Duration max_lost = Cadence{}.max_lost;
 };
 
+/// A copy that is to be loaded.
+struct Filling {
+  std::uint32_t number = 0;
+  std::uint64_t steps_before = 0;  ///< These two are as in its record, unless the job branches from it.
+  std::vector<Leg> legs{};
+};
+
 /// The block passes to the run's job, and an erasure can no longer be called off. For when the hosts have
 /// gathered and the cluster serves.
 struct BeginJob {
@@ -49,12 +56,19 @@ struct BeginJob {
   std::uint32_t surroundings = 0;
   Erasures erasures;
   std::uint32_t erased_for = 0;
+  std::uint64_t run_id = 1;
+  std::uint64_t job_id = 1;
   std::uint64_t lineage = 0;  ///< Unless it goes on with the block's work. Likewise the next.
   std::uint64_t origin = 0;
-  std::uint32_t filling = 0;  ///< Only with an erasure.
+  Filling filling;  ///< Only with an erasure.
   bool branches = false;
-  std::uint64_t steps_before = 0;  ///< Of that copy.
-  std::uint32_t copy_seen = 0;
+  bool restores = false;  ///< That copy is of this job, which restores.
+};
+
+/// From a loader that has found the copy damaged, and takes an earlier one.
+struct FallBack {
+  std::uint32_t attempt = 0;
+  Filling filling;
 };
 
 /// Every shard has run the rewind_due() of the record that had these numbers.
@@ -262,11 +276,11 @@ struct UndoLoad {
 };
 
 struct Event
-    : std::variant<BeginRun, BeginJob, BeginAttempt, LoseAttempt, OfferNodes, Drain, ReplaceStraggler,
-                   WithdrawNodes, RemoveHost, EndRun, Abandon, AskToStop, NoteInput, NoteUnattached,
-                   NoteChange, NoteMove, HoldBlock, OrderRestore, ConcludeRestore, CloseBlock, ReopenBlock,
-                   Commit, OrderLoneRestore, Rewound, AcceptLoss, PinCheckpoint, PinForArchive, Unpin,
-                   FenceLoader, BeginLoad, CancelLoad, NoteNames, UndoLoad> {
+    : std::variant<BeginRun, BeginJob, FallBack, BeginAttempt, LoseAttempt, OfferNodes, Drain,
+                   ReplaceStraggler, WithdrawNodes, RemoveHost, EndRun, Abandon, AskToStop, NoteInput,
+                   NoteUnattached, NoteChange, NoteMove, HoldBlock, OrderRestore, ConcludeRestore, CloseBlock,
+                   ReopenBlock, Commit, OrderLoneRestore, Rewound, AcceptLoss, PinCheckpoint, PinForArchive,
+                   Unpin, FenceLoader, BeginLoad, CancelLoad, NoteNames, UndoLoad> {
   using variant::variant;
 };
 

@@ -19,7 +19,7 @@ Era JobRecord::era() const {
 Contents JobRecord::contents_once_changed() const {
   if (!has_checkpoint) return Contents::beyond_recall;
   if (contents == Contents::at_checkpoint) return Contents::unrestored;
-  const bool noted = restores || contents == Contents::kept || contents == Contents::overwritten;
+  const bool noted = ranks_restore() || contents == Contents::kept || contents == Contents::overwritten;
   return noted ? contents : Contents::unrestored;
 }
 
@@ -57,7 +57,8 @@ std::string_view flaw_in(const JobRecord& record) {
        "a run goes on after its stop"},
       {record.move == Stop::none || record.state == State::running, "a move outlasts its attempt"},
       {record.filling == 0 || !record.last_job.finished, "a job has finished, and was never loaded"},
-      {!exclusive || (record.active() && record.restores && record.held()),
+      {!record.half_filled() || record.filling != 0, "the block waits for no copy"},
+      {!exclusive || (record.active() && record.ranks_restore() && record.held()),
        "others are shut out, but no job that restores is running"},
       {record.has_checkpoint ? !holds(beyond_recall) : holds(whole, given_up, beyond_recall),
        "the contents are at odds with the checkpoint"},

@@ -116,6 +116,14 @@ struct Restart {
   bool planned = false;      ///< It was a move, and lost no step.
   std::string cause;
 };
+/// The checkpoints that one run has taken, or that processes outside any job have taken between two runs.
+struct Leg {
+  std::uint64_t run_id = 0;
+  std::uint64_t from = 0;  ///< The JobRecord::distance() of the checkpoint that it went on from.
+  bool operator==(const Leg&) const = default;
+};
+inline constexpr std::size_t most_legs = 64;
+
 /// Of a run's last restarts.
 inline constexpr std::size_t most_restarts_kept = 16;
 /// Of consecutive nodes, in JobRecord::drained and in `slow`. More would not fit in the page.
@@ -141,7 +149,9 @@ struct JobRecord {
   std::uint8_t status = 0;  ///< Its exit status, once it has ended.
   State previous_state = State::none;
   std::uint8_t previous_status = 0;  ///< Of the run before, for a launcher that was slow to see its end.
-  std::uint64_t cluster = 0;         ///< Tells a rank's own cluster from another that it attaches to.
+  /// Drawn when its job begins, and odd. A checkpoint outside any job makes it even.
+  std::uint64_t run_id = 0;
+  std::uint64_t cluster = 0;  ///< Tells a rank's own cluster from another that it attaches to.
   std::uint64_t command_digest = 0;
   std::uint64_t program_digest = 0;
   std::uint32_t terms = 0;  ///< A digest of what all its launchers must share, beside the job.
@@ -169,6 +179,8 @@ struct JobRecord {
 
   // The job.
   LastJob last_job;
+  /// The `run_id` of its first run. Runs that only continue it keep this, on whichever cluster.
+  std::uint64_t job_id = 0;
   Text<512> command;
   std::uint32_t surroundings = 0;  ///< A digest of its working folder, libraries and modules, or zero.
   std::uint32_t input = 0;         ///< One of what rank 0 has been offered as its standard input.
@@ -184,8 +196,9 @@ struct JobRecord {
   std::uint64_t origin = 0;  ///< A digest of the --from with which it began, or zero.
   /// The number of the archive's copy that has yet to be loaded, or zero. Attempts run the loader until then.
   std::uint32_t filling = 0;
-  bool branches = false;        ///< That copy is the one of --from.
-  std::uint32_t copy_seen = 0;  ///< The number of the archive's newest when a job last began beside it.
+  bool branches = false;  ///< That copy is the one of --from.
+  /// Only from format 4: the number of the archive's newest when a job last began beside it.
+  std::uint32_t copy_seen = 0;
 
   // The block.
   BlockState block;
@@ -194,6 +207,9 @@ struct JobRecord {
   std::uint64_t step = 0;  ///< Of the last checkpoint.
   /// Makes up for each time that the lineage's steps have not risen, since programs number them as they like.
   std::uint64_t steps_before = 0;
+  /// How the checkpoint came about, oldest first. Only the last `most_legs` are kept, and with over 6,000
+  /// nodes fewer.
+  std::vector<Leg> legs;
   bool at_start =
       false;  ///< That is the block as the job found it: a first restore or a loader has taken it.
   std::uint32_t changes_at_checkpoint = 0;  ///< Of `block`.
@@ -205,11 +221,16 @@ struct JobRecord {
   [[nodiscard]] bool stopped() const { return state == State::failed && stop == Stop::saved; }
   /// Rises with each checkpoint of a lineage, on whichever cluster.
   [[nodiscard]] std::uint64_t distance() const { return steps_before + step; }
-  [[nodiscard]] bool held() const { return block.now == Block::held; }
+  [[nodiscard]] bool held() const { return block.now == Block::held || half_filled(); }
+  [[nodiscard]] bool half_filled() const { return block.now == Block::filling; }
   [[nodiscard]] bool erasing() const { return block.now == Block::erasing; }
   [[nodiscard]] bool loading() const { return block.now == Block::loading; }
+  /// As a loader's do, which says nothing of the job's.
+  [[nodiscard]] bool ranks_restore() const { return restores || filling != 0; }
   /// The job calls fdsm_restore, and that would undo all that its attempts have done.
-  [[nodiscard]] bool can_restart() const { return restores && contents != Contents::beyond_recall; }
+  [[nodiscard]] bool can_restart() const {
+    return filling != 0 || (restores && contents != Contents::beyond_recall);
+  }
   /// Its ranks can be taken to other nodes.
   [[nodiscard]] bool can_move() const { return can_restart() && !unlaunched; }
   /// A job has lent under an earlier version, and others may have seen stores that are on no keeper.

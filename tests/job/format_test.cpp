@@ -128,7 +128,7 @@ TEST_F(LaterFormats, InTheThirdALoadThatWasCutShortKeepsItsNotes) {
 
 TEST_F(FirstFormat, StoredAgainItLosesNothing) {
   const auto stored = encode(decode(page).value());
-  EXPECT_EQ(std::memcmp(stored.data(), "\x0c\0\0\0\0\0\0\0fdsmjob4\2\0\0\0\3\0\0\0", 24), 0);
+  EXPECT_EQ(std::memcmp(stored.data(), "\x0c\0\0\0\0\0\0\0fdsmjob5\2\0\0\0\3\0\0\0", 24), 0);
   const JobRecord record = decode(stored).value();
   EXPECT_EQ(encode(record), stored);
   EXPECT_EQ(record.step, 40U);
@@ -136,12 +136,14 @@ TEST_F(FirstFormat, StoredAgainItLosesNothing) {
   EXPECT_EQ(record.command.get(), "./model 40");
 }
 
-TEST(CurrentFormat, TheLargestClusterCostsOnlyTheEndOfTheCommand) {
+TEST(CurrentFormat, TheLargestClusterCostsOnlyTheEndOfTheCommandAndTheOldestLegs) {
   JobRecord full{.revision = 1};
   full.launchers = full.usable = full.placed = ~NodeSet{};
   full.reason.set(std::string(300, 'r'));
   full.command.set(std::string(600, 'c'));
+  for (std::uint64_t run = 0; run < most_legs; ++run) full.legs.push_back({run, 10 * run});
   const JobRecord record = decode(encode(full)).value();
+  EXPECT_TRUE(std::ranges::equal(record.legs, std::span{full.legs}.last(6)));
   EXPECT_TRUE(record.launchers.all() && record.usable.all() && record.placed.all());
   EXPECT_EQ(record.reason.get(), full.reason.get());
   EXPECT_EQ(record.command.get(), std::string(251, 'c'));
@@ -163,7 +165,7 @@ TEST(CurrentFormat, ItKeepsItsDrainedAndSlowNodesBeforeItsRestarts) {
 
 TEST(CurrentFormat, ALengthThatLeadsOutOfThePageIsRefused) {
   auto page = encode({.revision = 1});
-  page[513] = std::byte{0xff};
+  page[415] = std::byte{0xff};
   EXPECT_FALSE(decode(page));
 }
 
