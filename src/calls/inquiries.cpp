@@ -206,7 +206,7 @@ Health Inquiries::health(const Inquiry& inquiry) const {
       present += heard(seat.node) && caught_up ? 1 : 0;
       if (!heard(seat.node) || !links_.can_keep(seat.node)) missing.insert(seat.node);
       if (answered && !caught_up) behind.insert(seat.node);
-      settled = settled && !host.retired;
+      settled = settled && !host.retired && !links_.disk_in_doubt(seat.node);
       health.lists_differ = health.lists_differ || (heard(seat.node) && !same_list(seat.node));
       const Crowding beside = crowding(host, directory_.keepers(shard));
       health.most_on_one_machine = std::max<std::uint32_t>(health.most_on_one_machine, beside.on_machines);

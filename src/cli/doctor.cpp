@@ -160,6 +160,9 @@ void check_reach(Findings& findings, const ClusterFolder& folder, const ClusterC
         findings.add(Verdict::fail, "disk",
                      fmt::format("{} keeps no pages: {}", config.name(static_cast<NodeId>(i)),
                                  printable(report->disk_trouble)));
+      } else if (report->disk_in_doubt) {
+        findings.add(Verdict::fail, "disk",
+                     fmt::format("{}: {}", config.name(static_cast<NodeId>(i)), NodeReport::doubt));
       }
       if ((*report)["deputies_unheard"] > 0) without_udp.push_back(i);
     } else if (!config.hosts[i].retired && !config.hosts[i].lost) {

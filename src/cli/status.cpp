@@ -32,54 +32,23 @@ std::size_t count_machines(const ClusterConfig& config) {
 
 /// What the nodes say of themselves, above all of the disks under them.
 struct Disks {
-  bool known = false;  ///< Every node has answered.
+  bool known = false;  ///< The cluster is healthy, and every node has answered.
   bool outlast_reboot = true;
   std::size_t most_together = 0;  ///< Nodes that depend on one machine or file server.
   std::string file_system;        ///< A network file system that several nodes share.
   std::size_t on_file_system = 0;
   std::map<NodeId, std::string> troubles;
-  std::set<NodeId> running;        ///< Of those that were asked about troubles.
+  std::vector<NodeId> silent;  ///< Of those that are neither retired nor forgotten.
+  std::set<NodeId> running;
   std::vector<NodeId> other_list;  ///< They go by another host list than this folder's.
 };
 
-/// Nodes that are missing may not answer, so it asks only briefly.
-Disks ask_about_troubles(const ClusterFolder& folder, const ClusterConfig& config, const Health& health) {
-  const auto reports = load_key(folder.key()).and_then([&](const ClusterKey& key) {
-    return observe(config, key, {}, std::chrono::seconds{1}, [&](NodeId node) {
-      return health.lists_differ || std::ranges::count(health.missing, node) != 0;
-    });
-  });
-  Disks disks;
-  const std::uint32_t own_list = digest_of(config.core_hosts());
-  for (std::size_t index = 0; reports && index < reports->size(); ++index) {
-    const auto& report = (*reports)[index];
-    if (!report) continue;
-    const auto node = static_cast<NodeId>(index);
-    disks.running.insert(node);
-    if (!report->disk_trouble.empty()) disks.troubles[node] = report->disk_trouble;
-    if (report->host_list != own_list) disks.other_list.push_back(node);
-  }
-  return disks;
-}
-
-Disks ask_about_disks(const ClusterFolder& folder, const ClusterConfig& config) {
-  const auto keeps = [&](NodeId node) {
-    return !config.hosts[raw(node)].retired && !config.hosts[raw(node)].lost;
-  };
-  const auto reports = load_key(folder.key()).and_then([&](const ClusterKey& key) {
-    return observe(config, key, {}, std::chrono::seconds{10}, keeps);
-  });
-  if (!reports) return {};
-  const std::vector<Host> hosts = config.core_hosts();
-  Disks disks;
+void note_backings(Disks& disks, const std::map<NodeId, Backing>& backings, const std::vector<Host>& hosts) {
   std::map<std::string, std::vector<std::uint32_t>> machines_on;
-  for (std::size_t node = 0; node < reports->size(); ++node) {
-    if (!keeps(static_cast<NodeId>(node))) continue;
-    if (!(*reports)[node]) return {};
-    const Backing& backing = (*reports)[node]->backing;
+  for (const auto& [node, backing] : backings) {
     disks.outlast_reboot = disks.outlast_reboot && backing.kind != Backing::Kind::memory;
     auto& machines = machines_on[backing.holder];
-    machines.push_back(hosts[node].machine);
+    machines.push_back(hosts[raw(node)].machine);
     // Keepers are spread by the host list, which allows for nodes that share an address there.
     if (std::ranges::count(machines, machines.front()) != std::ssize(machines))
       disks.most_together = std::max(disks.most_together, machines.size());
@@ -89,7 +58,35 @@ Disks ask_about_disks(const ClusterFolder& folder, const ClusterConfig& config) 
       disks.on_file_system = machines.size();
     }
   }
-  disks.known = true;
+}
+
+Disks ask_about_disks(const ClusterFolder& folder, const ClusterConfig& config, const Health& health) {
+  const std::vector<Host> hosts = config.core_hosts();
+  const auto works = [&](NodeId node) { return !hosts[raw(node)].retired && !hosts[raw(node)].lost; };
+  // Nodes that are missing may not answer.
+  const std::chrono::seconds patience{is_healthy(health) ? 10 : 1};
+  const auto reports = load_key(folder.key()).and_then([&](const ClusterKey& key) {
+    return observe(config, key, {}, patience, [&](NodeId node) {
+      return works(node) || health.lists_differ || std::ranges::count(health.missing, node) != 0;
+    });
+  });
+  if (!reports) return {};
+  Disks disks;
+  std::map<NodeId, Backing> backings;
+  const std::uint32_t own_list = digest_of(hosts);
+  for (std::size_t index = 0; index < reports->size(); ++index) {
+    const auto node = static_cast<NodeId>(index);
+    const auto& report = (*reports)[index];
+    if (!report && works(node)) disks.silent.push_back(node);
+    if (!report) continue;
+    disks.running.insert(node);
+    if (report->disk_in_doubt) disks.troubles[node] = NodeReport::doubt;
+    if (!report->disk_trouble.empty()) disks.troubles[node] = report->disk_trouble;
+    if (report->host_list != own_list && !is_healthy(health)) disks.other_list.push_back(node);
+    if (works(node)) backings[node] = report->backing;
+  }
+  note_backings(disks, backings, hosts);
+  disks.known = is_healthy(health) && disks.silent.empty();
   return disks;
 }
 
@@ -168,6 +165,13 @@ void print_text(const Health& health, const Disks& disks, const ClusterConfig& c
     fmt::print("missing   {}{}\n", config.name(node),
                trouble == disks.troubles.end() ? "" : ": " + printable(trouble->second));
   }
+  const auto unnamed = [&](NodeId node) { return std::ranges::count(health.missing, node) == 0; };
+  for (const auto& [node, trouble] : disks.troubles) {
+    if (unnamed(node)) fmt::print("disk      {}: {}\n", config.name(node), printable(trouble));
+  }
+  for (const NodeId node : disks.silent) {
+    if (unnamed(node)) fmt::print("silent    {}\n", config.name(node));
+  }
   if (!health.diverged.empty()) {
     fmt::print(
         "diverged  {}: the data folder is from a copy of the cluster that has been used since, or else three "
@@ -216,6 +220,7 @@ nlohmann::ordered_json to_json(const Health& health, const Disks& disks, const C
           {"serving", health.serving},
           {"whole", health.whole},
           {"missing", numbers_of(health.missing)},
+          {"silent", numbers_of(disks.silent)},
           {"other_host_list", numbers_of(disks.other_list)},
           {"disk_troubles", troubles},
           {"without_data", numbers_of(health.diskless)},
@@ -232,9 +237,7 @@ Result<int> run(const StatusArguments& arguments) {
   const auto config = load_cluster(folder);
   const auto health =
       config.and_then([&](const ClusterConfig& loaded) { return survey(folder, loaded, arguments.wait); });
-  const Disks disks = !health               ? Disks{}
-                      : is_healthy(*health) ? ask_about_disks(folder, *config)
-                                            : ask_about_troubles(folder, *config, *health);
+  const Disks disks = health ? ask_about_disks(folder, *config, *health) : Disks{};
   if (arguments.json) {
     print_json(health ? to_json(*health, disks, *config)
                       : nlohmann::ordered_json{{"healthy", false}, {"error", health.error().message}});

@@ -161,6 +161,8 @@ struct Spoilt {
 class Disk {
  public:
   virtual ~Disk() = default;
+  /// It has found damage, and has yet to check all the rest. It works meanwhile.
+  [[nodiscard]] virtual bool in_doubt() const { return false; }
   /// There is a handle for each page. It stores those whose handle is zero, and fills that in.
   virtual void put(const Extent& extent, std::span<Handle> handles) = 0;
   /// The space may be reused only once all earlier writes are durable.

@@ -163,6 +163,7 @@ void Links::receive(Batch batch) {
   }
   context_.learn(batch.era);
   link.slow_disk = batch.slow_disk;
+  link.disk_in_doubt = batch.disk_in_doubt;
   link.settled.saves = std::max(link.settled.saves, batch.saves_settled);
   link.settled.bundles = std::max(link.settled.bundles, batch.bundles_settled);
   if (batch.to.incarnation == context_.self.incarnation && batch.echo <= context_.now)

@@ -92,6 +92,7 @@ class Links {
   /// Responsive, and with a working disk.
   [[nodiscard]] bool can_keep(NodeId node) const;
   [[nodiscard]] bool slow_disk(NodeId node) const;
+  [[nodiscard]] bool disk_in_doubt(NodeId node) const;
   /// Its round trips take far longer than this node's.
   [[nodiscard]] bool congested(NodeId node);
   /// How long the last batch that it echoed stood in queues, on the way there and back.
@@ -156,6 +157,7 @@ class Links {
     Incarnation outlived{};
     bool keeping = true;
     bool slow_disk = false;
+    bool disk_in_doubt = false;
     bool loses_packets = false;
     std::uint32_t host_list = 0;
     Time able_at;  ///< When it was last able to keep.

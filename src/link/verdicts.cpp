@@ -73,6 +73,12 @@ bool Links::slow_disk(NodeId node) const {
   return link != nullptr && link->slow_disk;
 }
 
+bool Links::disk_in_doubt(NodeId node) const {
+  if (node == context_.self.node) return context_.ports.disk.in_doubt();
+  const Link* link = find(node);
+  return link != nullptr && link->disk_in_doubt;
+}
+
 bool Links::congested(NodeId node) {
   return routes_.reported_round_trip(node) > 2 * context_.round_trip + context_.timing.hold / 4;
 }

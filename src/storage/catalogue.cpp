@@ -78,7 +78,7 @@ std::map<PageVersion, EntryId> Catalogue::take_up(std::span<const EntryId> notes
 
 void Catalogue::when_full(const AwaitRoom& await_room) {
   const AwaitRoom find_room = [this, await_room](const std::system_error& error) {
-    return log_.trim(1) == 1 || await_room(error);
+    return (lacks_room(error) && log_.trim(1) == 1) || await_room(error);
   };
   log_.when_full(find_room);
   witness_.when_full(find_room);
@@ -171,12 +171,13 @@ void Catalogue::finish_round() {
 }
 
 void Catalogue::scrub_one() {
-  try {
-    log_.scrub_one();
-    witness_.scrub();
-  } catch (const Unreadable&) {
-    return;  // Nobody needs those bytes yet, and their turn comes again.
-  }
+  log_.scrub_one();
+  witness_.scrub();
+}
+
+void Catalogue::check_names() {
+  log_.check_name();
+  witness_.check_name();
 }
 
 std::optional<Spoilt> Catalogue::mend() {

@@ -62,6 +62,8 @@ class Catalogue {
 
   /// Looks for damage in one more part of the log.
   void scrub_one();
+  /// Throws unless a start would find the log and its witness. It makes the other files again.
+  void check_names();
   /// Between rounds. Saves what can be saved from any damage that is known, and says what cannot. Empty if
   /// none is new and none is left.
   [[nodiscard]] std::optional<Spoilt> mend();

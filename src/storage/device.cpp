@@ -104,6 +104,14 @@ class File final : public Device {
                        static_cast<off_t>(bytes)) == 0;
   }
 
+  void check_name() override {
+    struct stat named{};
+    struct stat own{};
+    if (::stat(path_.c_str(), &named) != 0 || ::fstat(file_.get(), &own) != 0) fail("find");
+    if (named.st_dev != own.st_dev || named.st_ino != own.st_ino)
+      throw std::system_error(ESTALE, std::generic_category(), path_.string() + " has been replaced");
+  }
+
  private:
   // After a failed write-back the cache can hold clean pages that the disk lacks.
   void empty_cache() const { ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED); }
@@ -137,7 +145,8 @@ void Device::read_patiently(std::uint64_t offset, std::span<std::byte> bytes) {
     try {
       return read(offset, bytes);
     } catch (const std::system_error& error) {
-      if (error.code() != std::errc::io_error) throw;
+      // Direct reads give the block layer's own codes, such as ENODATA for a bad sector.
+      if (error.code() == std::errc::not_enough_memory) throw;
       if (tries == most_tries) throw Unreadable{error};
     }
     std::this_thread::sleep_for(tries * std::chrono::milliseconds{50});
@@ -156,6 +165,21 @@ bool Device::read_around_errors(std::uint64_t offset, std::span<std::byte> bytes
     }
   }
   return unreadable != 0;
+}
+
+std::vector<std::uint64_t> Device::read_what_is_left(std::uint64_t offset, std::span<std::byte> bytes) {
+  std::vector<std::uint64_t> unreadable;
+  try {
+    read_patiently(offset, bytes);
+  } catch (const Unreadable&) {
+    for (std::size_t at = 0; at < bytes.size(); at += block_size) {
+      const auto block = bytes.subspan(at, block_size);
+      if (attempt([&] { read(offset + at, block); })) continue;
+      std::ranges::fill(block, std::byte{0});
+      unreadable.push_back(offset + at);
+    }
+  }
+  return unreadable;
 }
 
 bool lacks_room(const std::system_error& error) {

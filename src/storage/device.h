@@ -10,6 +10,7 @@
 #include <span>
 #include <stdexcept>
 #include <system_error>
+#include <vector>
 
 namespace fdsm::storage {
 
@@ -27,7 +28,8 @@ struct Damage : std::runtime_error {
 
 [[nodiscard]] bool lacks_room(const std::system_error& error);
 
-/// Told why a write found no room. Returns true when it is time to try again, and false to give up.
+/// Told why a write found no room, or why nothing can be read. Returns true when it is time to try again, and
+/// false to give up.
 using AwaitRoom = std::function<bool(const std::system_error&)>;
 
 /// Every call blocks, and throws std::system_error if it fails.
@@ -48,11 +50,15 @@ class Device {
   virtual void sync_with(const Device& /*other*/) { sync(); }
   /// Gives space back to the file system. False if it does not take it.
   virtual bool punch(std::uint64_t offset, std::uint64_t bytes) = 0;
+  /// Throws unless its path still leads to it, so that a start would find it.
+  virtual void check_name() {}
 
-  /// A read spoils nothing, so one that meets an I/O error is tried a few more times.
+  /// A read spoils nothing, so one that fails is tried a few more times.
   void read_patiently(std::uint64_t offset, std::span<std::byte> bytes);
   /// Up to `most` blocks that cannot be read come back as zeros. True if any did.
   bool read_around_errors(std::uint64_t offset, std::span<std::byte> bytes, std::size_t most);
+  /// The same for any number of blocks, so it is patient only once. Gives their offsets.
+  std::vector<std::uint64_t> read_what_is_left(std::uint64_t offset, std::span<std::byte> bytes);
   /// A write that was refused for want of room has spoilt nothing, so it alone may be tried again.
   void write_patiently(std::uint64_t offset, std::span<const std::byte> bytes, const AwaitRoom& await_room);
 };

@@ -13,6 +13,7 @@
 #include <thread>
 #include <utility>
 
+#include "storage/doubt.h"
 #include "system/fd.h"
 #include "system/spin.h"
 
@@ -44,7 +45,8 @@ constexpr std::size_t scrubs_a_period = 8;
 constexpr std::uint64_t commits_before_ring = 128;
 /// One hole can take both the ring and its frames, so their sketches go to the other file this soon.
 constexpr auto outline_lag = std::chrono::milliseconds{250};
-constexpr auto full_disk_pause = std::chrono::milliseconds{100};
+constexpr auto stalled_pause = std::chrono::milliseconds{100};
+constexpr auto name_check_pause = std::chrono::milliseconds{250};
 /// Emptying a segment wins at least a quarter of one, so at this pace compaction keeps up with any writer.
 constexpr std::uint64_t bytes_per_compaction = Geometry{}.segment_size / 4;
 /// A busy log may waste what it has written lately, up to its live data and this much. Most of what
@@ -113,6 +115,7 @@ class DiskThread {
     const std::scoped_lock lock(mutex_);
     return failure_.empty() ? stall_ : failure_ + "; mend the disk, and restart the node";
   }
+  [[nodiscard]] bool in_doubt() const { return in_doubt_; }
   [[nodiscard]] Usage usage() const { return {live_bytes_, disk_bytes_}; }
 
  private:
@@ -130,17 +133,37 @@ class DiskThread {
     }
   }
 
+  /// False if the store is to stop.
+  bool stall_a_moment(const std::stop_token& stop, std::string reason) {
+    std::unique_lock lock(mutex_);
+    stall(std::move(reason));
+    wake_.wait_for(lock, stop, stalled_pause, [] { return false; });
+    return !stop.stop_requested();
+  }
+
+  // Files that were deleted or replaced still take writes, which no start would find.
+  void await_names(const std::stop_token& stop) {
+    while (Clock::now() >= names_due_) {
+      try {
+        catalogue_.check_names();
+        names_due_ = Clock::now() + name_check_pause;
+      } catch (const std::system_error& error) {
+        if (!stall_a_moment(stop, std::string{error.what()} + "; move it back, or restart the node")) throw;
+      }
+    }
+  }
+
   void run(const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), "fdsm-disk");
     catalogue_.when_full([&](const std::system_error& error) {
-      std::unique_lock lock(mutex_);
-      stall(std::string{error.what()} + "; it goes on by itself once there is room");
-      wake_.wait_for(lock, stop, full_disk_pause, [] { return false; });
-      return !stop.stop_requested();
+      if (lacks_memory(error)) return false;
+      return stall_a_moment(stop, std::string{error.what()} + "; it goes on by itself once " +
+                                      (lacks_room(error) ? "there is room" : "the disk can be read"));
     });
     try {
       if (catalogue_.log().outline_needs_room()) catalogue_.sync();
       while (take_round(stop)) {
+        await_names(stop);
         if (!round_.empty()) do_round();
         tidy();
         publish_usage();
@@ -167,7 +190,7 @@ class DiskThread {
                  if (queue_.empty()) resume();
                  idle_ = true;
                  if (!untidy_)
-                   wake_.wait_until(lock, stop, std::min(next_trim_, outline_due_),
+                   wake_.wait_until(lock, stop, std::min({next_trim_, outline_due_, names_due_}),
                                     [this] { return !queue_.empty(); });
                  idle_ = false;
                });
@@ -236,14 +259,16 @@ class DiskThread {
     filling_outline_ = filling_outline_ && log.fill_outline();
     checking_ = checking_ && (backlog_ != 0 || log.check_one());
     if (surplus_ > 0) surplus_ = log.trim(1) == 1 ? surplus_ - 1 : 0;
-    if (scrubs_left_ > 0) {
-      --scrubs_left_;
-      catalogue_.scrub_one();
-    }
+    if (scrubs_left_ > 0 || log.any_in_doubt()) catalogue_.scrub_one();
+    if (scrubs_left_ > 0) --scrubs_left_;
+    if (log.news_of_damage()) doubt_.note_damage(log);
+    if (chores) doubt_.review(log);
+    in_doubt_ = doubt_.lasts();
     if (log.news_of_damage() || (log.damaged() && (chores || !log.any_spoilt())) ||
         (chores && !log.lost().empty()))
       mend();
-    untidy_ = untidy_ || surplus_ > 0 || scrubs_left_ > 0 || filling_outline_ || checking_;
+    untidy_ =
+        untidy_ || surplus_ > 0 || scrubs_left_ > 0 || filling_outline_ || checking_ || log.any_in_doubt();
   }
 
   void mend() {
@@ -309,7 +334,9 @@ class DiskThread {
   std::size_t surplus_ = 0;
   Clock::time_point next_trim_;
   Clock::time_point outline_due_ = Clock::time_point::max();
+  Clock::time_point names_due_;
   std::size_t scrubs_left_ = 0;
+  Doubt doubt_;
   bool filling_outline_ = false;
   bool checking_ =
       false;  ///< What the start did not read. The first period is left to those who wait for the node.
@@ -323,6 +350,7 @@ class DiskThread {
   const DiskLimits limits_;
   const Fd event_;
   std::atomic<bool> announced_ = false;
+  std::atomic<bool> in_doubt_ = false;
   std::atomic<std::uint64_t> backlog_ = 0;
   std::atomic<std::uint64_t> live_bytes_ = 0;
   std::atomic<std::uint64_t> disk_bytes_ = 0;
@@ -386,6 +414,7 @@ class DiskStore final : public Store {
     return thread_.take_completions();
   }
   [[nodiscard]] std::string failure() const override { return thread_.failure(); }
+  [[nodiscard]] bool in_doubt() const override { return thread_.in_doubt(); }
   [[nodiscard]] Usage usage() const override { return thread_.usage(); }
 
  private:

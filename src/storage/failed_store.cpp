@@ -25,7 +25,6 @@ class FailedStore final : public Store {
     return cause_ + "; mend the disk or empty its data folder, and restart the node";
   }
   [[nodiscard]] Usage usage() const override { return {}; }
-  [[nodiscard]] bool left_alone() const override { return true; }
 
  private:
   std::string cause_;

@@ -131,17 +131,68 @@ void Log::visit_pieces(std::span<const std::uint32_t> slots,
       for (const std::size_t index : {*first, end[-1]}) {
         if (segment_at(start_of(index)).unread) check(start_of(index) / geometry_.segment_size);
       }
-      device_->read_patiently(start, buffer.bytes());
+      read_blocks(start, buffer.bytes());
     }
     for (; first != end; ++first) {
       const auto piece = buffer.bytes().subspan(start_of(*first) - start, places_[slots[*first]].length);
       if (segment_at(start_of(*first)).unread && !holds(slots[*first], piece)) {
         check(start_of(*first) / geometry_.segment_size);
-        device_->read_patiently(start, buffer.bytes());
+        read_blocks(start, buffer.bytes());
       }
       if (check_piece(slots[*first], piece)) visit(*first, piece);
     }
   }
+}
+
+bool Log::gives_nothing() {
+  constexpr std::size_t probes = 8;
+  const std::size_t stride = segments_in_use() / probes + 1;
+  AlignedBuffer block(block_size);
+  for (std::uint32_t segment = 0, count = 0; segment < segments_.size(); ++segment) {
+    if (!segments_[segment].in_use || count++ % stride != 0) continue;
+    for (const std::uint64_t offset :
+         {std::uint64_t{0}, segments_[segment].allocated / 2 / block_size * block_size}) {
+      if (attempt([&] { device_->read(geometry_.start_of(segment) + offset, block.bytes()); })) return false;
+    }
+  }
+  return true;
+}
+
+bool Log::read_once_it_answers(std::uint64_t start, std::span<std::byte> bytes) {
+  for (;;) {
+    try {
+      device_->read(start, bytes);
+      return true;
+    } catch (const std::system_error& error) {
+      if (!await_room_ || !gives_nothing()) return false;
+      if (!await_room_(error)) throw;
+    }
+  }
+}
+
+bool Log::read_blocks(std::uint64_t start, std::span<std::byte> bytes) {
+  if (read_once_it_answers(start, bytes)) return true;
+  const std::vector<std::uint64_t> unreadable = device_->read_what_is_left(start, bytes);
+  // The whole disk may have gone or come back meanwhile.
+  if (AlignedBuffer again(bytes.size()); read_once_it_answers(start, again.bytes())) {
+    copy_bytes(again.bytes(), bytes.data());
+    return true;
+  }
+  for (const std::uint64_t position : unreadable) {
+    segment_at(position).has_bad_blocks = true;
+    if (segment_at(position).in_use) note_damage(position / geometry_.segment_size);
+  }
+  return unreadable.empty();
+}
+
+void Log::note_damage(std::uint32_t segment) {
+  news_of_damage_ = damaged_.insert(segment).second || news_of_damage_;
+}
+
+void Log::repair(std::uint32_t segment) try {
+  parity_.repair(*device_, geometry_, segment);
+} catch (const Unreadable&) {
+  segments_[segment].has_bad_blocks = true;
 }
 
 bool Log::holds(std::uint32_t slot, std::span<const std::byte> piece) const {
@@ -170,9 +221,16 @@ bool Log::spoilt(EntryId id) const {
 
 std::size_t Log::segments_in_use() const { return std::ranges::count(segments_, true, &Segment::in_use); }
 
+void Log::doubt_all() {
+  for (std::uint32_t segment = 0; segment < segments_.size(); ++segment) {
+    if (segments_[segment].in_use) in_doubt_.insert(segment);
+  }
+}
+
 void Log::scrub_one() {
   for (std::size_t step = 0; step < segments_.size(); ++step) {
     scrubbed_ = (scrubbed_ + 1) % segments_.size();
+    in_doubt_.erase(scrubbed_);
     if (!segments_[scrubbed_].in_use) continue;
     scrub(scrubbed_);
     return;
@@ -184,21 +242,18 @@ bool Log::scrub(std::uint32_t segment) {
   if (segment == head_) write_frame();
   AlignedBuffer buffer(geometry_.segment_size);
   const std::uint64_t start = geometry_.start_of(segment);
-  device_->read_patiently(start, buffer.bytes());
+  const bool readable = read_blocks(start, buffer.bytes());
   const FramesEnd end = end_of_frames(buffer.bytes(), start, geometry_.salt);
-  if (end.checksum == segments_[segment].last_checksum)
+  if (readable && end.checksum == segments_[segment].last_checksum)
     return outline_.cover(segment, buffer.bytes().first(end.offset));
-  news_of_damage_ = damaged_.insert(segment).second || news_of_damage_;
+  note_damage(segment);
   return true;
 }
 
 bool Log::fill_outline() {
   const auto gap = outline_.first_gap();
   if (!gap) return false;
-  try {
-    if (*gap < segments_.size() && segments_[*gap].in_use && !scrub(*gap)) return false;
-  } catch (const Unreadable&) {  // NOLINT(bugprone-empty-catch): the scrub comes back to it.
-  }
+  if (*gap < segments_.size() && segments_[*gap].in_use && !scrub(*gap)) return false;
   outline_.forget_gap(*gap);
   return true;
 }
@@ -208,10 +263,7 @@ void Log::rescue() {
   std::uint32_t moved = 0;
   for (const std::uint32_t segment : std::vector(damaged_.begin(), damaged_.end())) {
     if (!damaged_.contains(segment)) continue;
-    try {
-      if (segments_[segment].in_use) parity_.repair(*device_, geometry_, segment);
-    } catch (const Unreadable&) {  // NOLINT(bugprone-empty-catch): the pieces that matter may still be sound.
-    }
+    if (segments_[segment].in_use) repair(segment);
     move_pieces_from(segment);
     // The disk need not have room for a second copy of them all.
     if (++moved % slack_segments == 0) settle();
@@ -483,6 +535,8 @@ void Log::release(std::uint32_t segment) {
 void Log::make_free(std::uint32_t segment) {
   if (ring_ && segment == SketchRing::segment) return;
   (segments_[segment].allocated != 0 ? spare_ : holes_).push_back(segment);
+  // A start reads free segments too.
+  if (std::exchange(segments_[segment].has_bad_blocks, false)) trim(1);
 }
 
 void Log::write_frame() {

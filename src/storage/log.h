@@ -79,6 +79,10 @@ class Log {
 
   /// Checks the next segment in turn, as a start would.
   void scrub_one();
+  /// Every segment that is in use now is in doubt until its turn has come.
+  void doubt_all();
+  [[nodiscard]] bool any_in_doubt() const { return !in_doubt_.empty(); }
+  void check_name() { device_->check_name(); }
   /// Checks one that the start did not read. False if none is left.
   bool check_one();
   /// The entries that such checks have had to replace by stand-ins, until each is erased or accepted.
@@ -123,9 +127,19 @@ class Log {
     std::uint32_t live_bytes = 0;
     std::uint32_t live_pieces = 0;
     std::uint32_t pieces_aside = 0;
+    bool has_bad_blocks = false;
     std::vector<std::uint32_t> slots;  ///< Of every piece written here. Many have moved on.
   };
 
+  [[nodiscard]] bool gives_nothing();
+  /// Waits for a disk that gives nothing as for a full one: that may pass, and may have met every keeper.
+  /// False if only this read fails.
+  bool read_once_it_answers(std::uint64_t start, std::span<std::byte> bytes);
+  /// Blocks that cannot be read come back as zeros, and their segments count as damaged. False if any did.
+  bool read_blocks(std::uint64_t start, std::span<std::byte> bytes);
+  void note_damage(std::uint32_t segment);
+  /// From the parity, if that is enough.
+  void repair(std::uint32_t segment);
   /// Gives the segment's bytes.
   AlignedBuffer write_rebuilt(std::uint32_t segment, ScannedSegment& scanned);
   /// For one that the start did not read.
@@ -187,6 +201,7 @@ class Log {
   std::size_t live_pieces_ = 0;
 
   std::uint32_t scrubbed_ = 0;  ///< The last segment that was.
+  std::set<std::uint32_t> in_doubt_;
   std::set<std::uint32_t> damaged_;
   std::set<std::uint32_t> spoilt_;  ///< Slots.
   std::set<std::uint32_t> aside_;   ///< Slots too.

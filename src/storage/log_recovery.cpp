@@ -127,10 +127,7 @@ std::vector<Log::Found> Log::assemble(std::vector<ScannedPiece> pieces) {
 bool Log::check_one() {
   const auto next = std::ranges::find(segments_, true, &Segment::unread);
   if (next == segments_.end()) return false;
-  try {
-    check(next - segments_.begin());
-  } catch (const Unreadable&) {  // NOLINT(bugprone-empty-catch): the scrub comes back to it.
-  }
+  check(next - segments_.begin());
   return true;
 }
 
@@ -140,17 +137,18 @@ void Log::check(std::uint32_t segment) {
   const std::uint64_t start = geometry_.start_of(segment);
   AlignedBuffer buffer(geometry_.segment_size);
   if (!state.in_use) {
-    device_->read_patiently(start, buffer.bytes());
+    wipe(*device_, device_->read_what_is_left(start, buffer.bytes()));
     return wipe(*device_, frames_from(frame_.sequence, buffer.bytes(), start, geometry_.salt));
   }
   const auto sound = [&] {
-    return attempt([&] { device_->read_patiently(start, buffer.bytes()); }) &&
+    return read_blocks(start, buffer.bytes()) &&
            end_of_frames(buffer.bytes(), start, geometry_.salt).checksum == state.last_checksum;
   };
   if (sound()) return;
-  news_of_damage_ = true;
-  damaged_.insert(segment);
-  parity_.repair(*device_, geometry_, segment);
+  note_damage(segment);
+  repair(segment);
+  // The error may pass, so nothing is written over those pieces.
+  if (!read_blocks(start, buffer.bytes())) return;
   if (failed_corrections_ < most_failed_corrections && correct_segment(*device_, geometry_, segment).failed)
     ++failed_corrections_;
   if (sound()) return;

@@ -172,11 +172,6 @@ Result<Opened> open_on_disk(const Folder& folder, std::optional<Label> label, bo
     return opened;
   } catch (const Damage& damage) {
     return replace_log(folder, damage.what());
-  } catch (const std::system_error& error) {
-    if (error.code() != std::errc::io_error) throw;
-    // The error may pass, and may have met other nodes too.
-    return Opened{
-        make_failed_store(error.what()), {}, "the data folder cannot be read, and is left as it is"};
   }
 }
 
@@ -193,6 +188,36 @@ Result<Opened> open_in_memory(const Folder& folder, std::optional<Label> label, 
                 first_start ? "" : "a store in memory keeps nothing across a restart"};
 }
 
+Result<Opened> open_folder(const fs::path& path, const Identity& identity, Durability durability) try {
+  Result<Folder> folder = Folder::lock(path, identity);
+  FDSM_TRY(folder);
+  const auto label = folder->read_label();
+  FDSM_TRY(label);
+  const bool first_start =
+      *label && (*label)->origin == Origin::founder && folder->unstarted() && !holds_bytes(folder->log());
+  Result<Opened> opened = durability == Durability::disk ? open_on_disk(*folder, *label, first_start)
+                                                         : open_in_memory(*folder, *label, first_start);
+  FDSM_TRY(opened);
+  FDSM_TRY(folder->mark_started());
+  opened->recovered.first_start = first_start && opened->recovered.intact;
+  opened->store->keep_locked(std::move(*folder).take_lock());
+  return opened;
+} catch (const std::exception& error) {
+  const auto* system = dynamic_cast<const std::system_error*>(&error);
+  const bool unreadable = dynamic_cast<const Unreadable*>(&error) != nullptr;
+  return fail(Error{.message = fmt::format("cannot open the store in {}: {}", path.string(), error.what()),
+                    .code = unreadable          ? EIO
+                            : system != nullptr ? system->code().value()
+                                                : 0});
+}
+
+/// Disks and file systems fail with many codes, so these are the ones that the user or the machine causes.
+bool blames_disk(int code) {
+  constexpr std::array others{0,     ENOMEM, EMFILE, ENFILE,  ENOSPC, EDQUOT, EFBIG,       EACCES,
+                              EPERM, ENOENT, EEXIST, ENOTDIR, EISDIR, ELOOP,  ENAMETOOLONG};
+  return std::ranges::count(others, code) == 0;
+}
+
 }  // namespace
 
 Result<> format(const fs::path& path, const Identity& identity) {
@@ -204,22 +229,12 @@ Result<> format(const fs::path& path, const Identity& identity) {
   return folder->write_label(Origin::founder);
 }
 
-Result<Opened> open(const fs::path& path, const Identity& identity, Durability durability) try {
-  Result<Folder> folder = Folder::lock(path, identity);
-  FDSM_TRY(folder);
-  const auto label = folder->read_label();
-  FDSM_TRY(label);
-  const bool first_start =
-      *label && (*label)->origin == Origin::founder && folder->unstarted() && !holds_bytes(folder->log());
-  Result<Opened> opened = durability == Durability::disk ? open_on_disk(*folder, *label, first_start)
-                                                         : open_in_memory(*folder, *label, first_start);
-  FDSM_TRY(opened);
-  if (!opened->store->left_alone()) FDSM_TRY(folder->mark_started());
-  opened->recovered.first_start = first_start && opened->recovered.intact;
-  opened->store->keep_locked(std::move(*folder).take_lock());
-  return opened;
-} catch (const std::exception& error) {
-  return fail(fmt::format("cannot open the store in {}: {}", path.string(), error.what()));
+Result<Opened> open(const fs::path& path, const Identity& identity, Durability durability) {
+  Result<Opened> opened = open_folder(path, identity, durability);
+  if (opened || !blames_disk(opened.error().code)) return opened;
+  // The error may pass, and may have met other nodes too.
+  return Opened{
+      make_failed_store(opened.error().message), {}, "the data folder cannot be read, and is left as it is"};
 }
 
 }  // namespace fdsm::storage

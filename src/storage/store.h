@@ -56,8 +56,6 @@ class Store : public Disk {
   /// What is wrong with the store and what will mend it, for people; empty while it works.
   [[nodiscard]] virtual std::string failure() const = 0;
   [[nodiscard]] virtual Usage usage() const = 0;
-  /// Its folder could not be read, and must not be changed.
-  [[nodiscard]] virtual bool left_alone() const { return false; }
 
   /// Gives the completions to an Engine. Returns whether there were any.
   template <class Receiver>

@@ -45,8 +45,8 @@ void Witness::advance(std::uint64_t sequence) {
 void Witness::scrub() {
   Note stored;
   const auto bytes = std::as_writable_bytes(std::span(&stored, 1));
-  device_->read_patiently(0, bytes);
-  if (checksum_holds(bytes, owner_) && stored.salt == note_.salt) return;
+  const bool read = attempt([&] { device_->read_patiently(0, bytes); });
+  if (read && checksum_holds(bytes, owner_) && stored.salt == note_.salt) return;
   write(*device_, note_, owner_, await_room_);
   device_->sync();
 }

@@ -29,8 +29,9 @@ class Witness {
   /// is only advice to the next start, so errors are passed over.
   [[nodiscard]] std::uint64_t running_on();
   void note_running_on(std::uint64_t place);
-  /// Writes the note again if the stored one is damaged.
+  /// Writes the note again if the stored one is damaged or cannot be read.
   void scrub();
+  void check_name() { device_->check_name(); }
 
  private:
   struct Note {

@@ -40,11 +40,15 @@ struct NodeReport {
   std::uint32_t edition = 0;  ///< Of the host list that it goes by. See ClusterConfig.
   std::uint64_t cluster = 0;
   std::string disk_trouble;  ///< Why it keeps no pages now, and what will mend that. Empty if its disk works.
+  bool disk_in_doubt = false;
   Backing backing;
   Profile profile;
   std::string folder;           ///< The cluster's, on the node's host. Absolute.
   std::uint32_t host_list = 0;  ///< The digest of the one that it goes by.
   NodeProgress progress{};
+
+  static constexpr std::string_view doubt =
+      "its disk has shown damage, so all its copies are being read again; check the disk";
 
   /// Zero if the node has no such counter.
   [[nodiscard]] std::uint64_t operator[](std::string_view name) const {

@@ -2,8 +2,10 @@
 
 import json
 import random
+import shutil
 import time
 import unittest
+from collections.abc import Callable
 
 from user import FDSM, UserTest, attempt, cluster, python_on, run
 
@@ -35,13 +37,35 @@ class Damage(UserTest):
                 file.seek(at)
                 file.write(wrong)
 
-    def await_damaged(self, ranges: list) -> None:
+    def await_status(self, wanted: Callable[[dict], object]) -> dict:
         deadline = time.monotonic() + 120
         while True:
             output = attempt(FDSM, "status", "--dir", self.dir, "--json")[1]
-            if json.JSONDecoder().raw_decode(output)[0].get("damaged") == ranges:
-                return
+            if wanted(status := json.JSONDecoder().raw_decode(output)[0]):
+                return status
             self.assertLess(time.monotonic(), deadline, output)
+
+    def await_damaged(self, ranges: list) -> None:
+        self.await_status(lambda status: status.get("damaged") == ranges)
+
+    def test_a_keeper_whose_files_have_lost_their_names_does_not_count(self) -> None:
+        def await_trouble(words: str) -> None:
+            self.await_status(lambda now: not now["healthy"] and words in str(now.get("disk_troubles")))
+
+        data = self.logs[2].parent
+        with cluster(self.dir, 5, "4M"):
+            for name in "log", "witness":
+                (data / name).rename(self.folder / name)
+                await_trouble(f"cannot find {data / name}")
+                shutil.copy(self.folder / name, data / name)
+                await_trouble("has been replaced")
+                (self.folder / name).rename(data / name)
+                run(FDSM, "status", "--dir", self.dir, "--wait", 60)
+            shutil.rmtree(data)
+            await_trouble("cannot find")
+            self.use(f"block.write({OFFSET}, {DATA})")
+            self.logs.pop(2)
+            self.assertGreaterEqual(len(self.copies()), 3)
 
     def test_bad_sectors_in_all_five_stopped_nodes_cost_nothing(self) -> None:
         with cluster(self.dir, 5, "4M"):

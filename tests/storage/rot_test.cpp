@@ -2,6 +2,7 @@
 #include "samples.h"
 #include "simulated_disk.h"
 #include "storage/disk_store.h"
+#include "storage/doubt.h"
 
 namespace fdsm::storage {
 namespace {
@@ -53,13 +54,14 @@ class Rot : public testing::Test {
   std::uint64_t last_serial = 0;
 };
 
-TEST_F(Rot, ReadErrorsThatOnlyTheScrubMeetsCostNothing) {
+TEST_F(Rot, ReadErrorsThatPassAreReportedAndCostNothing) {
   put_all();
   folder.log.before = [](Call call) {
     if (call == Call::read) throw std::system_error(std::make_error_code(std::errc::io_error));
   };
   EXPECT_NO_THROW(catalogue.scrub_one());
   folder.log.before = [](Call) {};
+  EXPECT_EQ(scrub().value_or(Spoilt{.versions = {Handle{1}}}).versions, std::vector<Handle>{});
   EXPECT_FALSE(scrub());
   EXPECT_TRUE(unreadable(catalogue).empty());
 }
@@ -197,6 +199,27 @@ TEST_F(WholePieces, ASectorThatCannotBeReadIsWrittenAgain) {
   EXPECT_TRUE(unreadable(catalogue).empty());
 }
 
+TEST_F(WholePieces, TheScrubMendsASectorThatCannotBeReadWhateverTheCode) {
+  restart(true);
+  put_all();
+  folder.log.bad_sector = place_of(serial_of[20]);
+  folder.log.bad_sector_error = ENODATA;
+  EXPECT_EQ(scrub().value_or(Spoilt{.versions = {Handle{1}}}).versions, std::vector<Handle>{});
+  restart();
+  EXPECT_TRUE(unreadable(catalogue).empty());
+}
+
+TEST_F(WholePieces, AVersionThatCanNeitherBeReadNorWorkedOutIsNoCopyAndTheRestAreKept) {
+  put_all();
+  folder.log.bad_sector = place_of(serial_of[20]);
+  EXPECT_EQ(scrub().value_or(Spoilt{}).versions, std::vector{Handle{20}});
+  EXPECT_EQ(unreadable(catalogue), std::vector{Handle{20}});
+  put(20, serial_of[20]);
+  catalogue.log().settle();
+  restart();
+  EXPECT_TRUE(unreadable(catalogue).empty());
+}
+
 TEST_F(Rot, ADamagedWitnessIsWrittenAgain) {
   put_all();
   std::ranges::fill(folder.witness.image, std::byte{0});
@@ -232,6 +255,61 @@ TEST_F(Rot, AStoreThatNobodyReadsFindsItsDamage) {
   ASSERT_TRUE(done.spoilt);
   EXPECT_EQ(done.spoilt->versions, std::vector{Handle{20}});
   EXPECT_EQ(store->failure(), "");
+}
+
+TEST_F(Rot, AnyDamagePutsTheDiskInDoubtAndHasTheWholeLogCheckedAtOnce) {
+  put_all();
+  SimulatedFolder copy(folder.log.image, folder.witness.image);
+  const std::array places{place_of(serial_of[20]), place_of(serial_of[90])};
+  std::atomic<bool> rots = false;
+  copy.log.before = [&](Call) {
+    if (!rots.exchange(false)) return;
+    for (const std::size_t at : places) copy.log.image[at] ^= std::byte{1};
+  };
+  const auto store = start_disk_store(copy.catalogue(), {.chore_period = 1h}).store;
+  EXPECT_FALSE(store->in_doubt());
+  rots = true;
+  store->load(1, Handle{20});
+  while (next_completions(*store).spoilt.value_or(Spoilt{}).versions != std::vector{Handle{20}, Handle{90}}) {
+  }
+  EXPECT_TRUE(store->in_doubt());
+  EXPECT_TRUE(holds(*store, Handle{50}, full_page(serial_of[50])));
+}
+
+TEST_F(Rot, AnIdleDiskThatCannotBeReadIsOutOfUseUntilItCanAndThenHasLostNothing) {
+  put_all();
+  SimulatedFolder copy(folder.log.image, folder.witness.image);
+  std::atomic<bool> dead = false;
+  copy.log.before = [&](Call call) {
+    if (dead && call == Call::read) throw std::system_error(EIO, std::generic_category());
+  };
+  const auto store = start_disk_store(copy.catalogue(), {.silence = 1h, .chore_period = 10ms}).store;
+  dead = true;
+  EXPECT_TRUE(next_completions(*store).failed);
+  EXPECT_NE(store->failure().find("once the disk can be read"), std::string::npos);
+  dead = false;
+  const Completions done = next_completions(*store);
+  EXPECT_TRUE(done.resumed);
+  EXPECT_FALSE(done.spoilt);
+  EXPECT_TRUE(holds(*store, Handle{50}, full_page(serial_of[50])));
+}
+
+TEST_F(Rot, ADiskThatShowsMoreDamageAtEachCheckIsGivenUp) {
+  put_all();
+  Doubt doubt;
+  const auto check = [&](bool finds_more) {
+    if (finds_more) doubt.note_damage(catalogue.log());
+    while (catalogue.log().any_in_doubt()) catalogue.scrub_one();
+    doubt.review(catalogue.log());
+    return doubt.lasts();
+  };
+  doubt.note_damage(catalogue.log());
+  EXPECT_TRUE(check(true));
+  EXPECT_FALSE(check(false));
+  doubt.note_damage(catalogue.log());
+  EXPECT_TRUE(check(true));
+  EXPECT_TRUE(check(true));
+  EXPECT_THROW(check(true), Damage);
 }
 
 }  // namespace

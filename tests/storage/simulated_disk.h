@@ -63,6 +63,7 @@ struct SimulatedDisk {
   bool remember = true;
   /// A byte that cannot be read until it is written.
   std::uint64_t bad_sector = UINT64_MAX;
+  int bad_sector_error = EIO;
   /// Runs before each call, and may throw or wait.
   std::function<void(Call)> before = [](Call) {};
 };
@@ -76,7 +77,7 @@ class SimulatedDevice final : public Device {
   void read(std::uint64_t offset, std::span<std::byte> bytes) override {
     disk_.before(SimulatedDisk::Call::read);
     if (disk_.bad_sector - offset < bytes.size())
-      throw std::system_error(std::make_error_code(std::errc::io_error));
+      throw std::system_error(disk_.bad_sector_error, std::generic_category());
     const auto stored = std::span(disk_.image).subspan(std::min(offset, size()));
     const std::size_t count = std::min(stored.size(), bytes.size());
     std::copy_n(stored.data(), count, bytes.data());
