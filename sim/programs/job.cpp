@@ -375,12 +375,13 @@ Task Job::checkpoint(Rank& rank, std::uint64_t step) {
   const Call call = call::Checkpoint{
       .purpose = {.kind = overlaps ? Purpose::Kind::checkpoint_start : Purpose::Kind::checkpoint,
                   .argument = step},
-      .copies = copier == rank.membership.rank ? Copies::taken : Copies::none};
+      .copies = copier == rank.membership.rank ? Copies::sound : Copies::none};
   rank.saves = step;
   co_await insist(rank, call);
-  if (copier < rank_count_) {
-    world_.require(rank.result == call::Checkpoint::check_copies, "job: rank {} was not told to check copies",
-                   rank.membership.rank);
+  for (std::uint64_t asked = 0; copier < rank_count_ && asked < 2; ++asked) {
+    world_.require(
+        rank.result == (asked == 0 ? call::Checkpoint::take_copies : call::Checkpoint::check_copies),
+        "job: rank {} was not asked about its copies", rank.membership.rank);
     co_await rank.process.sleep(random_.scaled(1ms));
     co_await insist(rank, call);
     world_.count("checkpoints with copies");

@@ -8,6 +8,14 @@ void Processes::reach_barrier(CallId id, ProcessId caller, call::Barrier barrier
   const Process& process = processes_.at(caller);
   if (process.attempt == 0)
     return finish(id, answer_to(0, tally_of(0, barrier.purpose, std::move(barrier.values))));
+  if (take_seat(id, caller, std::move(barrier))) go_to_meeting();
+}
+
+bool Processes::take_seat(CallId id, ProcessId caller, call::Barrier barrier) {
+  const Process& process = processes_.at(caller);
+  if (const auto open = checkpoints_.awaits_ranks();
+      open && open != barrier.purpose && barrier.purpose.kind != Purpose::Kind::exit)
+    return finish(id, refusal(call_again(*open))), false;
   if (!meetings_.share_memory()) barrier.ticket = {};
   if (meetings_.share_memory() || !context_.settings.tuning.rank_sockets) barrier.lanes = {};
   if (barrier.lanes.ticket.step != LaneTicket::Step::none)
@@ -22,12 +30,12 @@ void Processes::reach_barrier(CallId id, ProcessId caller, call::Barrier barrier
   const bool beats = !Checkpoints::concerns(barrier.purpose);
   const std::uint32_t site = barrier.site;
   if (auto refused = attendance_.enter(process.rank, std::move(barrier)))
-    return finish(id, std::move(*refused));
+    return finish(id, std::move(*refused)), false;
   attendees_[process.rank] = caller;
   blocked_.push_back(id);
   if (attendance_.counted_early(process.rank) && beats)
     exchange_.reach_barrier(caller, meetings_.reached() + 1, site);
-  go_to_meeting();
+  return true;
 }
 
 void Processes::follow_roll_call() {
@@ -57,18 +65,20 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
     return finish(id, refusal("that is neither a checkpoint nor a restore"));
   const Process& process = processes_.at(caller);
   // The checkpoint is then over, and has let the lock in.
-  const bool repeats = process.attempt != 0 && attendance_.purpose_of(process.rank) == purpose;
+  const bool repeats = process.attempt != 0 && open_call_of(process.rank) == purpose;
   const bool locked = purpose.kind != Purpose::Kind::restore && !repeats && in_section(caller);
   using Occasion = call::Checkpoint::Occasion;
-  if (process.attempt == 0 || made.occasion == Occasion::call) {
-    if (locked) return finish(id, refusal("this process holds a lock"));
-  } else if ((locked || made.occasion == Occasion::step_unprepared) &&
-             !attendance_.purpose_of(process.rank)) {
-    checkpoints_.veto(locked ? Checkpoints::Veto::lock : Checkpoints::Veto::unprepared);
+  if (locked && (process.attempt == 0 || made.occasion == Occasion::call))
+    return finish(id, refusal("this process holds a lock"));
+  if (process.attempt != 0) {
+    const bool was_counted = attendance_.purpose_of(process.rank).has_value();
+    if (!take_seat(id, caller, {purpose})) return;
+    if (!repeats && (locked || made.occasion == Occasion::step_unprepared))
+      checkpoints_.veto(locked ? Checkpoints::Veto::lock : Checkpoints::Veto::unprepared);
+    if (!was_counted) checkpoints_.note_copies(made.copies);
+    note_absence(caller, false);
+    return go_to_meeting();
   }
-  if (process.attempt != 0 && !attendance_.purpose_of(process.rank)) checkpoints_.note_copies(made.copies);
-  note_absence(caller, false);
-  if (process.attempt != 0) return reach_barrier(id, caller, {purpose});
   if (auto refused = checkpoints_.lone().start(caller, made)) return finish(id, std::move(*refused));
   // One that it takes up again may be past saving what other threads or its children have stored since.
   if (purpose.kind != Purpose::Kind::restore) follow_stores(*calls_.at(id));
@@ -78,7 +88,7 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
 void Processes::reach_step(CallId id, ProcessId caller) {
   const Process& process = processes_.at(caller);
   if (process.attempt == 0) return finish(id, refusal("only a job's steps are paced by its nodes"));
-  const std::optional<Purpose> open = attendance_.purpose_of(process.rank);
+  const std::optional<Purpose> open = open_call_of(process.rank);
   if (open && open->kind != Purpose::Kind::step) return finish(id, refusal(call_again(*open)));
   if (open || !checkpoints_.pacer().started()) return finish(id, {.value = call::Step::first});
   checkpoints_.pacer().ask(process.rank, caller);
@@ -90,9 +100,14 @@ void Processes::note_store(ProcessId id) {
       [&](ProcessId caller) { return std::ranges::count(families_.of_family(id), caller) != 0; });
 }
 
+std::optional<Purpose> Processes::open_call_of(std::uint32_t rank) const {
+  const std::optional<Purpose> seated = attendance_.purpose_of(rank);
+  return seated || !attendees_.contains(rank) ? seated : checkpoints_.awaits_ranks();
+}
+
 std::optional<Purpose> Processes::attends(ProcessId id) const {
   const std::uint32_t rank = processes_.at(id).rank;
-  const std::optional<Purpose> purpose = attendance_.purpose_of(rank);
+  const std::optional<Purpose> purpose = open_call_of(rank);
   return purpose && std::ranges::count(families_.of_process(id), attendees_.at(rank)) != 0 ? purpose
                                                                                            : std::nullopt;
 }

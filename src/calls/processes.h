@@ -177,6 +177,9 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] bool calls_restore(ProcessId id) const;
   /// For all handles of its family.
   void note_store(ProcessId id);
+  /// If not, the call has been refused.
+  [[nodiscard]] bool take_seat(CallId id, ProcessId caller, call::Barrier barrier);
+  [[nodiscard]] std::optional<Purpose> open_call_of(std::uint32_t rank) const;
   void note_absence(ProcessId id, bool absent);
   void hold_back_the_absent();
   [[nodiscard]] bool advised_to_stay(ProcessId id, Process& process);

@@ -40,7 +40,7 @@ struct Neighbourhood {
 struct Welcome {
   static constexpr std::uint64_t expected_magic = 0x6664736d'70726f67;
   /// Of everything in this folder. The library and the node must agree on it.
-  static constexpr std::uint32_t current_version = 5;
+  static constexpr std::uint32_t current_version = 6;
   /// The descriptors that come with it, in order. One more is a ledger that the node has kept for the
   /// process.
   enum File : std::uint8_t { block, table, channel, doorbell, token, file_count };

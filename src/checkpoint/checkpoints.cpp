@@ -9,6 +9,16 @@
 #include "record/events.h"
 
 namespace fdsm {
+namespace {
+
+constexpr const char* not_taken =
+    "no checkpoint was taken: another rank could not copy its variables, or record its files, at the block's "
+    "end";
+constexpr const char* overwritten =
+    "no checkpoint was taken: the program has written to the block's end, where "
+    "fdsm_protect and fdsm_keep_file keep another rank's data";
+
+}  // namespace
 
 Checkpoints::Checkpoints(Context& context, Coherence& coherence, Meetings& meetings, CheckpointUsers& users)
     : context_(context),
@@ -24,6 +34,7 @@ void Checkpoints::begin(const Membership& membership) {
   write_back_.abort();
   next_veto_ = Veto::none;
   next_copies_ = Copies::none;
+  late_check_ = LateCheck::none;
   const std::set<NodeId> nodes(membership.nodes.begin(), membership.nodes.end());
   rank_ = static_cast<std::uint32_t>(std::ranges::find(membership.nodes, context_.self.node) -
                                      membership.nodes.begin());
@@ -33,12 +44,13 @@ void Checkpoints::begin(const Membership& membership) {
 }
 
 void Checkpoints::start(const Purpose& purpose) {
-  const bool checked = call_.phase() == Phase::frozen && purpose == purpose_;
+  const bool goes_on = awaits_ranks().has_value();
+  question_.reset();
   purpose_ = purpose;
   veto_ = std::exchange(next_veto_, Veto::none);
   copies_ = std::exchange(next_copies_, Copies::none);
+  if (goes_on) return call_.advance();
   call_.answer = {};
-  if (checked) return call_.start(take_checked());
   pacer_.note_call();
   call_.enter(Phase::called);
   call_.start(carry_out());
@@ -69,7 +81,7 @@ Task Checkpoints::carry_out() {
   while (!await_commit()) co_await call_.pause();
   if (restores) co_await restore();
   if (!restores) co_await take();
-  if (restores || call_.answer.value != call::Checkpoint::check_copies) call_.enter(Phase::over);
+  call_.enter(Phase::over);
 }
 
 Procedure::Saving Checkpoints::way_of_saving() const {
@@ -89,7 +101,10 @@ Task Checkpoints::take() {
   co_await meet(use_locks() || veto_ != Veto::none || copies_ != Copies::none);
   bool copies = false;
   if (call_.going() && objected()) co_await hear_objections(copies);
+  const Time met = context_.now;
+  if (call_.going() && copies) co_await ask_ranks(call::Checkpoint::take_copies, not_taken);
   if (!call_.going()) co_return;
+  pacer_.note_copying(context_.now - met);
   pacer_.note_cut();
   // The next meeting takes the leader's era to every node, so none lets its ranks go on before the commit.
   const bool stops = leads() && context_.stopping();
@@ -104,19 +119,35 @@ Task Checkpoints::take() {
     co_await call_.cut(saving);
     co_await meet();
   }
-  if (copies) co_return void(call_.answer.value = call::Checkpoint::check_copies);
+  const bool others_write = restored_in_ != context_.attempt;
+  if (copies && !others_write) co_await ask_ranks(call::Checkpoint::check_copies, overwritten);
+  if (!call_.going()) co_return;
+  if (copies && others_write) late_check_ = LateCheck::expected;
   co_await save(purpose_.argument, saving, stops);
 }
 
-Task Checkpoints::take_checked() {
-  const bool is_last = leads() && context_.stopping();
-  co_await meet(copies_ == Copies::overwritten);
-  if (call_.going() && objected())
-    call_.answer = refusal(
-        "no checkpoint was taken: the program has written to the block's end, where "
-        "fdsm_protect and fdsm_keep_file keep another rank's data");
-  if (call_.going()) co_await save(purpose_.argument, way_of_saving(), is_last);
-  call_.enter(Phase::over);
+Task Checkpoints::ask_ranks(std::uint64_t question, const char* flaw) {
+  question_ = Answer{.value = question};
+  while (question_) co_await call_.pause();
+  co_await meet(copies_ == Copies::flawed);
+  if (call_.going() && objected()) call_.answer = refusal(flaw);
+}
+
+Task Checkpoints::check_when_closed() {
+  while (call_.going()) {
+    while (leads() && late_check_ == LateCheck::expected) co_await call_.pause();
+    co_await meet(late_check_ == LateCheck::wanted);
+    if (!objected()) break;
+    co_await ask_ranks(call::Checkpoint::check_copies, overwritten);
+    write_back_.answer = call_.answer;
+    late_check_ = LateCheck::expected;
+  }
+  late_check_ = LateCheck::none;
+}
+
+Task Checkpoints::await_check() {
+  if (late_check_ == LateCheck::expected) late_check_ = LateCheck::wanted;
+  while (late_check_ == LateCheck::wanted) co_await write_back_.pause();
 }
 
 Task Checkpoints::hear_objections(bool& copies) {
@@ -166,6 +197,7 @@ Task Checkpoints::save(std::uint64_t step, Saving saving, bool stops) {
   context_.bulk_waits_until = context_.now + leases * context_.settings.lease;
   write_back_.answer = {};
   write_back_.start(commit(step, saving, purpose_, stops));
+  if (late_check_ != LateCheck::none) co_await check_when_closed();
   while (waits && write_back_.busy()) co_await call_.pause();
 }
 
@@ -182,7 +214,10 @@ Task Checkpoints::commit(std::uint64_t step, Saving saving, Purpose purpose, boo
                        .cadence = pacer_.note_saved(),
                        .stops = stops};
     const Procedure::Change if_running = std::bind_front(&Checkpoints::change, this, std::ref(write_back_));
-    co_await write_back_.commit(commit, /*others_write=*/restored_in_ != context_.attempt, if_running);
+    const Procedure::Check check = std::bind_front(&Checkpoints::await_check, this);
+    co_await write_back_.commit(commit, /*others_write=*/restored_in_ != context_.attempt, if_running, check);
+    late_check_ = LateCheck::none;
+    stops = stops && write_back_.going();
   }
   const Call ring = job::bell_ring(context_.layout);
   if (stops) co_await write_back_.make(ring);
@@ -235,7 +270,8 @@ Task Checkpoints::restore() {
   co_await meet();
   const job::Event conclude = job::ConcludeRestore{context_.attempt};
   if (leads()) co_await change(call_, conclude, changed);
-  co_await meet();
+  co_await meet(copies_ != Copies::none);
+  if (call_.going() && objected()) call_.answer.report = Combined{};
   users_.ranks_restored(number);
   restore_ = number;
   restored_in_ = context_.attempt;

@@ -18,7 +18,7 @@ class Checkpoints {
 
   [[nodiscard]] static bool concerns(const Purpose& purpose) {
     return purpose.kind == Purpose::Kind::checkpoint || purpose.kind == Purpose::Kind::checkpoint_start ||
-           purpose.kind == Purpose::Kind::restore;
+           (purpose.kind == Purpose::Kind::restore && purpose.part == 0);
   }
 
   /// For an attempt that is new to this node.
@@ -32,7 +32,13 @@ class Checkpoints {
   void start(const Purpose& purpose);
   /// What to tell them, from when they may go on until the next start. Whether other nodes' ranks differed
   /// shows in the last meeting.
-  [[nodiscard]] const Answer* answer() const { return call_.busy() ? nullptr : &call_.answer; }
+  [[nodiscard]] const Answer* answer() const {
+    return !call_.busy() ? &call_.answer : question_ ? &*question_ : nullptr;
+  }
+  /// Of the checkpoint that has asked the ranks about their copies, until all have called again.
+  [[nodiscard]] std::optional<Purpose> awaits_ranks() const {
+    return call_.busy() && question_ ? std::optional{purpose_} : std::nullopt;
+  }
   /// True if no checkpoint that the ranks have gone on from is still to be committed. Otherwise hastens it.
   [[nodiscard]] bool await_commit();
 
@@ -55,8 +61,11 @@ class Checkpoints {
 
   Task carry_out();
   Task take();
-  /// The second call of a checkpoint, once the ranks have checked their copies.
-  Task take_checked();
+  /// Has the ranks take or check their copies. Refuses the call on every node, with `flaw`, if any cannot.
+  Task ask_ranks(std::uint64_t question, const char* flaw);
+  /// Has them checked whenever the leader has closed the block for its commit.
+  Task check_when_closed();
+  Task await_check();
   /// Refuses the call on every node if any has a veto, and tells whether any has copies.
   Task hear_objections(bool& copies);
   /// Freezes this node once no section is left on any.
@@ -95,6 +104,10 @@ class Checkpoints {
   Veto next_veto_ = Veto::none;
   Copies copies_ = Copies::none;
   Copies next_copies_ = Copies::none;
+  std::optional<Answer> question_;
+  /// Where processes outside the job may write, the copies are checked in the middle of the leader's commit.
+  enum class LateCheck : std::uint8_t { none, expected, wanted };
+  LateCheck late_check_ = LateCheck::none;
   Procedure call_{shared_};        ///< What the ranks wait for.
   Procedure write_back_{shared_};  ///< From the cut to the commit.
   Time replicated_at_{};

@@ -5,7 +5,22 @@
 
 namespace fdsm {
 
+void LoneCalls::hear_of_check(Lone& lone, const call::Checkpoint& call) {
+  const bool is_same = lone.call.purpose == call.purpose;
+  if (is_same && lone.question == Lone::Question::put && call.checks != 0) {
+    lone.question = Lone::Question::none;
+    lone.call.copies = call.copies;
+    return lone.advance();
+  }
+  // The process has given up without hearing the question. Nothing has been committed.
+  lone.question = Lone::Question::due;
+  if (!is_same || call.anew || lone.stored) forget(lone.process);
+}
+
 std::optional<Answer> LoneCalls::start(ProcessId process, const call::Checkpoint& call) {
+  if (const auto old = calls_.find(process);
+      old != calls_.end() && old->second.question != Lone::Question::none)
+    hear_of_check(old->second, call);
   if (const auto old = calls_.find(process);
       old != calls_.end() && old->second.caller != Lone::Caller::waits && !old->second.busy()) {
     const Era& era = context_.era;
@@ -36,6 +51,11 @@ std::optional<Answer> LoneCalls::take_answer(ProcessId process) {
   const auto entry = calls_.find(process);
   if (entry == calls_.end()) return refusal("another thread has made the same call");
   Lone& lone = entry->second;
+  if (lone.question == Lone::Question::due) {
+    lone.question = Lone::Question::put;
+    lone.left_at = context_.now;
+    return Answer{.value = call::Checkpoint::check_copies};
+  }
   if (lone.busy()) return std::nullopt;
   if (const auto repeat = std::exchange(lone.outdated_by, std::nullopt); repeat && lone.going()) {
     launch(lone, *repeat);
@@ -86,8 +106,11 @@ void LoneCalls::advance() {
   for (auto next = calls_.begin(); next != calls_.end();) {
     const Lone& lone = next++->second;
     // A checkpoint that nobody asks about any longer must not hold back the node's stores for ever.
-    if (lone.phase() == Procedure::Phase::frozen && lone.caller == Lone::Caller::may_return &&
-        context_.now >= lone.left_at + 3 * context_.lease_over(2))
+    const bool checks = lone.question == Lone::Question::put;
+    const int doublings =
+        checks ? static_cast<int>(std::min<std::uint32_t>(lone.call.checks, most_doublings_of_a_wait)) : 0;
+    if (lone.phase() == Procedure::Phase::frozen && (checks || lone.caller == Lone::Caller::may_return) &&
+        context_.now >= lone.left_at + (3 << doublings) * context_.lease_over(2))
       forget(lone.process);
   }
   for (auto& [process, lone] : calls_) lone.advance();
@@ -139,7 +162,15 @@ Task LoneCalls::take(Lone& lone) {
   co_await lone.replicate(Procedure::Saving::unlent);
   job::Commit commit{.step = lone.call.purpose.argument};
   const Procedure::Change if_allowed = std::bind_front(&LoneCalls::change, this, std::ref(lone));
-  co_await lone.commit(commit, /*others_write=*/true, if_allowed);
+  const Procedure::Check check = [&] { return await_check(lone); };
+  co_await lone.commit(commit, /*others_write=*/true, if_allowed, check);
+}
+
+Task LoneCalls::await_check(Lone& lone) {
+  if (lone.call.copies != call::Checkpoint::Copies::none) lone.question = Lone::Question::due;
+  while (lone.question != Lone::Question::none) co_await lone.pause();
+  if (lone.call.copies == call::Checkpoint::Copies::flawed)
+    lone.answer = refusal("no checkpoint was taken: something has written to the block's end");
 }
 
 // Every node hears that the block is closed before any shard hears of the restore. So whoever finds it

@@ -33,12 +33,14 @@ class LoneCalls {
  private:
   struct Lone : Procedure {
     enum class Caller : std::uint8_t { waits, may_return, gone };
+    enum class Question : std::uint8_t { none, due, put };  ///< Whether the copies are sound.
 
     Lone(CheckpointParts& parts, ProcessId id) : Procedure(parts), process(id) {}
     [[nodiscard]] bool restores() const { return call.purpose.kind == Purpose::Kind::restore; }
 
     ProcessId process;
     Caller caller = Caller::waits;
+    Question question = Question::none;
     Time left_at{};
     call::Checkpoint call;           ///< Unless it is `only_then`, it `follows` what was first found.
     std::optional<BlockState> load;  ///< The one that its process was carrying out when it called.
@@ -48,9 +50,11 @@ class LoneCalls {
     Milestones reached;                           ///< As it left them.
   };
 
+  void hear_of_check(Lone& lone, const call::Checkpoint& call);
   void launch(Lone& lone, const call::Checkpoint& call);
   Task carry_out(Lone& lone);
   Task take(Lone& lone);
+  static Task await_check(Lone& lone);
   Task restore(Lone& lone);
   Task change(Lone& lone, const job::Event& event, job::Submitted& result);
   [[nodiscard]] std::optional<Answer> refusal_of(const Lone& lone) const;

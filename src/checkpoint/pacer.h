@@ -27,6 +27,8 @@ class Pacer {
 
   /// The stages of any checkpoint of the ranks, or of a restore, which has only the first two.
   void note_call();
+  /// They have then taken so long to copy their private state.
+  void note_copying(Duration time) { state_.preparing += time; }
   void note_cut();
   /// What the job record is to keep, if the job calls fdsm_step.
   [[nodiscard]] std::optional<Cadence> note_saved();

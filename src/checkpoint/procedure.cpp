@@ -52,7 +52,7 @@ Task Procedure::replicate(Saving saving) {
 
 // Any node that takes no part may have stores that belong in the checkpoint, and would take its next writes
 // for part of it.
-Task Procedure::commit(job::Commit& commit, bool others_write, const Change& change) {
+Task Procedure::commit(job::Commit& commit, bool others_write, const Change& change, const Check& check) {
   // Their stores wait meanwhile, or one could be in it without an earlier one. A restore has stopped them.
   const bool closes = others_write && !commit.for_restore;
   const Call flush = call::Flush{};
@@ -63,6 +63,11 @@ Task Procedure::commit(job::Commit& commit, bool others_write, const Change& cha
     if (closes) co_await change(close, closed);
     if (closes) commit.closed = closed.record.block;
     if (going() && others_write) co_await make(flush);
+    if (going() && closes) {
+      co_await check();
+      const job::Event call_off = job::ReopenBlock{closed.record.block};
+      if (!going()) co_await submit(call_off, committed);
+    }
     const job::Event conclude = commit;
     if (going()) co_await change(conclude, committed);
     const bool too_slow = parts_.record.checkpoint == closed.record.checkpoint;

@@ -39,6 +39,8 @@ class Procedure : public Agent {
   };
   /// Submits an event if the caller still has the right to, and otherwise may refuse the call.
   using Change = std::function<Task(const job::Event&, job::Submitted&)>;
+  /// Runs once nobody else can write either, and may refuse the call.
+  using Check = std::function<Task()>;
 
   explicit Procedure(CheckpointParts& parts)
       : Agent(parts.context, parts.users, parts.record), parts_(parts) {}
@@ -56,7 +58,7 @@ class Procedure : public Agent {
   /// For when every node that takes part has cut.
   Task replicate(Saving saving);
   /// On one node, once all have replicated.
-  Task commit(job::Commit& commit, bool others_write, const Change& change);
+  Task commit(job::Commit& commit, bool others_write, const Change& change, const Check& check);
 
   Answer answer;
 

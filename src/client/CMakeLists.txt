@@ -8,7 +8,7 @@ list(REMOVE_ITEM sources ${core_sources})
 add_library(fdsm SHARED ${sources} ../collective/board.cpp ../collective/elements.cpp ../direct/rank_executor.cpp
                         ../direct/rank_rights.cpp ../exchange/learner.cpp ../exchange/timetable.cpp)
 target_sources(fdsm PRIVATE ../collective/course.cpp ../collective/lane_meetings.cpp ../collective/shape_trials.cpp
-                            ../collective/tally.cpp)
+                            ../collective/tally.cpp ../collective/call_names.cpp)
 add_library(fdsm::fdsm ALIAS fdsm)
 target_link_libraries(fdsm PRIVATE fdsm_arrays fdsm_cipher fdsm_job fdsm_client_core fdsm_userfault ${CMAKE_DL_LIBS})
 target_include_directories(fdsm INTERFACE $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}> PRIVATE ${xxhash_INCLUDE_DIRS})

@@ -2,7 +2,6 @@
 #include <cstdlib>
 
 #include "client/attachment.h"
-#include "client/call_site.h"
 #include "client/connection/caller.h"
 #include "client/guard/vouching.h"
 #include "client/mapped_range.h"
@@ -65,7 +64,7 @@ int fdsm_detach(fdsm_t* dsm) {
       self.mapping.reset();
     }
     const int code = as_one_call(dsm, [&](Attachment&) -> int {
-      const int committed = self.place->in_job ? fdsm_checkpoint_wait(dsm) : FDSM_OK;
+      const int committed = self.place->in_job ? await_commit(self) : FDSM_OK;
       if (committed != FDSM_OK) return committed;
       // With no stores to answer for, it does not wait for its node. Only that knows what a rank answers for.
       const bool answers =
@@ -145,11 +144,6 @@ int fdsm_map(fdsm_t* dsm, void** base) {
 }
 
 int fdsm_sync(fdsm_t* dsm) { return confirm(dsm, call::Sync{}); }
-
-int fdsm_barrier(fdsm_t* dsm) {
-  const std::uint32_t site = call_site();
-  return as_one_call(dsm, [&](Attachment& self) -> int { return raw(self.meet({.site = site}).outcome); });
-}
 
 int fdsm_lock(fdsm_t* dsm, uint32_t id) {
   return with_attachment(dsm, [&](Attachment& self) {

@@ -29,6 +29,10 @@ struct Place {
   bool in_job = false;
   bool loads_copy = false;  ///< From an archive, so it names arrays as they were, with those that hold tiles.
   std::atomic<bool> came_during_load = false;  ///< And has not seen that end.
+  std::mutex one_lone_call;
+  /// Outside a job, if the last checkpoint or restore was given up: the count of the process's changes for as
+  /// long as it has made none since that began.
+  std::optional<std::uint64_t> given_up;
 };
 
 /// Lives from fdsm_attach to fdsm_detach.
@@ -63,11 +67,6 @@ struct Attachment : fdsm_handle {
   std::optional<Listing> listing;               ///< If the program has this handle.
   std::atomic<std::uint64_t> last_awaited = 0;  ///< The value of the last wait that went to the node.
 
-  /// A reduction or a broadcast that timed out goes on from its next piece.
-  std::mutex collective_mutex;
-  Purpose last_collective{};
-  std::size_t pieces_done = 0;
-
   /// Empty unless this is the handle through which a rank has mapped the block. A child of fork is left out,
   /// since its descriptors may be another thread's.
   [[nodiscard]] Direct::Turn direct() const {
@@ -79,8 +78,10 @@ struct Attachment : fdsm_handle {
     return huddle.meet(std::move(call), direct(), static_cast<std::uint32_t>(place->rank),
                        static_cast<std::uint32_t>(place->ranks));
   }
-  /// As set by fdsm_set_timeout.
-  [[nodiscard]] Timeout timeout() const { return Timeout{timeout_ms.load()}; }
+  /// As set by fdsm_set_timeout. None for a call that is a part of another, whose limits hold.
+  [[nodiscard]] Timeout timeout() const {
+    return Timeout{Caller::Whole::under_way() ? 0 : timeout_ms.load()};
+  }
   [[nodiscard]] std::uint64_t size() const { return link->layout().block_pages() * page_size; }
 };
 
@@ -93,6 +94,9 @@ struct Attachment : fdsm_handle {
 
 /// Refuses a process that attached during a load, until the block is whole. Returns a code of the C API.
 [[nodiscard]] int check_loaded(Attachment& self);
+
+/// fdsm_checkpoint_wait, whatever call is open.
+[[nodiscard]] int await_commit(Attachment& self);
 
 /// Runs the body of a C function, which no exception may leave.
 template <class Body>

@@ -1,10 +1,11 @@
-// The C API's reductions and broadcasts. Long ones go in pieces, a meeting for each.
+// The C API's barriers, reductions and broadcasts. Long ones go in pieces, a meeting for each.
 #include <bit>
 #include <utility>
 
 #include "arrays/array.h"
 #include "client/attachment.h"
 #include "client/call_site.h"
+#include "client/open_call.h"
 #include "collective/elements.h"
 
 namespace fdsm {
@@ -23,40 +24,45 @@ std::size_t piece_bytes(const Purpose& purpose, std::size_t ranks) {
                                 : largest_piece;
 }
 
-int carry(Attachment& self, const Purpose& whole, std::span<std::byte> data) {
-  const std::unique_lock alone{self.collective_mutex, std::try_to_lock};
-  if (!alone) return fail(Outcome::invalid, "another thread is in a reduction or a broadcast");
-  if (self.pieces_done != 0 && self.last_collective != whole)
-    return fail(Outcome::invalid, "a reduction or a broadcast timed out; call it again to finish it");
-  self.last_collective = whole;
-
+int carry_pieces(Attachment& self, OpenCall& call, std::span<std::byte> data, std::uint32_t site) {
+  const Purpose& whole = call.purpose;
   const bool broadcasts = whole.kind == Purpose::Kind::broadcast;
   const bool is_root = broadcasts && std::cmp_equal(whole.root, self.place->rank);
   const std::size_t step = piece_bytes(whole, static_cast<std::size_t>(self.place->ranks));
   do {
-    const std::span rest = data.subspan(self.pieces_done * step);
+    const std::span rest = data.subspan(call.pieces_done * step);
     const std::span piece = rest.first(std::min(step, rest.size()));
-    call::Barrier meeting{.purpose = whole, .site = call_site()};
-    meeting.purpose.part = static_cast<std::uint32_t>(self.pieces_done);
+    call::Barrier meeting{.purpose = whole, .site = site};
+    meeting.purpose.part = static_cast<std::uint32_t>(call.pieces_done);
     meeting.purpose.bytes = static_cast<std::uint32_t>(piece.size());
     if (!broadcasts || is_root) meeting.values.assign(piece.begin(), piece.end());
     const Answer answer = self.meet(std::move(meeting));
-    if (answer.outcome == Outcome::unavailable && self.pieces_done != 0)
-      return fail(Outcome::unknown, std::string{last_error()} + "; call it again to finish it");
     if (answer.outcome != Outcome::ok) return raw(answer.outcome);
+    call.begun = true;
     if (!piece.empty() && !is_root) {
       const std::vector<std::byte>& values = std::get<Combined>(answer.report).values;
       std::copy_n(values.begin(), std::min(values.size(), piece.size()), piece.begin());
     }
-  } while (++self.pieces_done * step < data.size());
-  self.pieces_done = 0;
+  } while (++call.pieces_done * step < data.size());
   return FDSM_OK;
+}
+
+int carry(Attachment& self, const Purpose& whole, std::span<std::byte> data) {
+  const auto body = [&, site = call_site()](OpenCall& call) { return carry_pieces(self, call, data, site); };
+  return OpenCall::make(self, whole, std::cref(body));
 }
 
 }  // namespace
 }  // namespace fdsm
 
 using namespace fdsm;
+
+int fdsm_barrier(fdsm_t* dsm) {
+  const std::uint32_t site = call_site();
+  return as_one_call(dsm, [&](Attachment& self) {
+    return OpenCall::make(self, {}, [&](OpenCall&) -> int { return raw(self.meet({.site = site}).outcome); });
+  });
+}
 
 int fdsm_allreduce(fdsm_t* dsm, void* values, size_t count, int type, int op) {
   return as_one_call(dsm, [&](Attachment& self) {

@@ -123,6 +123,11 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
   return {};
 }
 
+void Mapping::protect() const {
+  for (const PageRun run : filled_runs(link_.block_file(), link_.layout().block_pages()))
+    std::ignore = userfault_.protect(run);
+}
+
 Mapping::~Mapping() {
   if (base() == nullptr) return;
   mapped_bytes = 0;

@@ -25,6 +25,8 @@ class Mapping {
 
   /// This process's, or null.
   [[nodiscard]] static const Mapping* current();
+  /// Makes the next store to each page wait for the node.
+  void protect() const;
 
  private:
   explicit Mapping(NodeLink& link) : link_(link) {}

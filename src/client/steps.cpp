@@ -2,6 +2,7 @@
 
 #include "client/attachment.h"
 #include "client/connection/process.h"
+#include "client/open_call.h"
 
 namespace fdsm {
 namespace {
@@ -31,10 +32,13 @@ void Steps::note_refusal() {
 int Steps::decide(Attachment& self, std::uint64_t step, Asker asker, bool& due) {
   if (!self.link->usable()) return raw(Caller{*self.link, {}}.standing());
   const std::lock_guard lock{mutex_};
+  const bool repeats = step == step_ && stage_ == Stage::due;
+  if (const int code = repeats ? FDSM_OK : OpenCall::check_none(self); code != FDSM_OK) return code;
   show_step(self, step);
   due = false;
   if (asker == Asker::step && std::exchange(told_ordinary_, {}) == step) return FDSM_OK;
-  if (std::exchange(step_, step) != step || stage_ != Stage::due) {
+  step_ = step;
+  if (!repeats) {
     if (!self.place->in_job) {
       const Time now = boot_time();
       stage_ =

@@ -110,10 +110,13 @@ struct Checkpoint {
   /// At a step, a rank that cannot take part comes all the same, and the call is invalid for every rank. Else
   /// nothing would tell its second try from its next step.
   enum class Occasion : std::uint8_t { call, step, step_unprepared };
-  /// Of the rank's private state, in the block. If any rank has taken some, all are answered `check_copies`
-  /// once nobody can store, and call again with what they have found. Stores wait until then.
-  enum class Copies : std::uint8_t { none, taken, overwritten };
+  /// Of the process's private state, in the block. If any rank has some, all are answered `take_copies` once
+  /// all have come, and `check_copies` once nobody can store. Each time they call again, with what has come
+  /// of that. Outside a job they are taken before the call. A restore's answer then has a Combined: the ranks
+  /// put theirs back, and meet in a Barrier for its part 1.
+  enum class Copies : std::uint8_t { none, sound, flawed };
   static constexpr std::uint64_t check_copies = 1;
+  static constexpr std::uint64_t take_copies = 2;
 
   Purpose purpose;
   Milestones follows{};
@@ -121,6 +124,7 @@ struct Checkpoint {
   bool anew = false;       ///< Outside a job, it must not be taken for the repeat of one that was given up.
   Occasion occasion = Occasion::call;
   Copies copies = Copies::none;
+  std::uint32_t checks = 0;  ///< So far. Outside a job, each is given twice the time of the one before.
 };
 /// For a rank that has no credit for its next step: see Pacer. Answers with what that step is.
 struct Step {

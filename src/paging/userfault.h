@@ -31,6 +31,10 @@ enum class Tampering : std::uint8_t {
 /// The error for a kernel that lacks something.
 [[nodiscard]] tl::unexpected<Error> cannot_map(const std::string& why);
 
+/// Where the first `pages` of a memory file have no holes. Protecting those too would build page tables for
+/// all.
+[[nodiscard]] std::vector<PageRun> filled_runs(int file, std::uint64_t pages);
+
 /// Most changes return zero or an errno. All wake the threads that wait in what they mapped or made writable.
 /// ESRCH means that the process has exited, called exec or given up the mapping, and EAGAIN that read_faults
 /// has tampering to report.

@@ -9,45 +9,9 @@ import textwrap
 import time
 import unittest
 
-from user import BUILD, FDSM, SOURCE, Background, attempt, cluster, python_on, run
-
-sys.path.append(str(SOURCE / "tests" / "launch"))
-from jobs import JobTest, node_pid, rank_pid, steps  # noqa: E402
-
-PREAMBLE = """
-import fdsm, numpy, os, sys
-block = fdsm.attach()
-rank = block.rank
-def die():
-    block.barrier()
-    if rank == 0:
-        os.kill(os.getpid(), 9)
-    block.barrier()
-def first_time(name):
-    new = not os.path.exists(f"{name}-{rank}")
-    open(f"{name}-{rank}", "w").close()
-    return new
-def refusal(call, *arguments):
-    try:
-        call(*arguments)
-    except fdsm.Invalid as error:
-        return str(error)
-    sys.exit(f"{arguments} was accepted")
-def append(name, text):
-    with open(name, "a") as file:
-        file.write(text)
-"""
-
-
-class ScriptTest(JobTest):
-    def job(self, code, *options, ranks=2, size="16M", folder="c"):
-        command = FDSM, "run", "-n", ranks, "--size", size, "--dir", folder, *options, "--"
-        output = run(*command, sys.executable, "-c", PREAMBLE + textwrap.dedent(code), cwd=self.folder)
-        self.assertNotIn("Traceback", output)
-        return output
-
-    def text(self, name="log"):
-        return (self.folder / name).read_text()
+from scripts import PREAMBLE, ScriptTest
+from jobs import JobTest, node_pid, rank_pid, steps
+from user import BUILD, FDSM, Background, attempt, cluster, python_on, run
 
 
 class Variables(ScriptTest):
@@ -346,14 +310,22 @@ class Room(ScriptTest):
         code = """
             end = block.map()[-(1 << 20) :].view("u8"); step, value = 123_456_789, 987_654_321
             if rank == 0:
-                block.protect("u", numpy.full(9, value, "u8"))
+                block.protect("u", u := numpy.full(9, value, "u8"))
             block.restore(); block.checkpoint(1)
             for take, wipes in (block.checkpoint, 0), (block.checkpoint_start, 0), (block.checkpoint, 1):
+                locked, tell = os.pipe()
+                # The checkpoint waits for this section.
+                if rank == 1 and os.fork() == 0:
+                    with fdsm.attach().lock(1):
+                        os.write(tell, b".")
+                        while step not in end:  # The table is written last.
+                            pass
+                        end[slice(None) if wipes else end == value] = 0
+                    os._exit(0)
                 if rank == 1:
-                    while step not in end:  # The table is written last.
-                        pass
-                    end[slice(None) if wipes else end == value] = 0
+                    os.read(locked, 1)
                 assert "block's end" in refusal(take, step)
+                assert rank == 0 or os.wait()[1] == 0
                 assert block.restore() == 1
             """
         self.job(code)

@@ -43,6 +43,7 @@ constexpr std::size_t slots_of(Caller::Pool pool) {
 
 constinit std::atomic<std::uint64_t> changes_of_process{0};
 constinit thread_local std::uint64_t changes_of_thread = 0;
+constinit thread_local std::uint64_t abandoned_by_thread = 0;
 
 void count_change(Kind kind) {
   if (kind == Kind::modify || kind == Kind::lock) Caller::note_change();
@@ -83,6 +84,14 @@ Caller::Whole::Whole(const NodeLink& link, const Limits& limits)
 
 Caller::Whole::~Whole() { whole_call = outer_; }
 
+Caller::Whole Caller::Whole::sure_to_be_heard(const NodeLink& link) {
+  Limits limits = limits_for(link, {});
+  limits.must_be_heard = true;
+  return {link, limits};
+}
+
+bool Caller::Whole::under_way() { return whole_call != nullptr; }
+
 Caller::Whole::Limits Caller::Whole::limits_for(const NodeLink& link, Timeout timeout) {
   Limits limits = whole_call != nullptr
                       ? whole_call->limits_
@@ -99,6 +108,7 @@ Caller::Caller(const Whole::Limits& limits, NodeLink& link)
       deadline_(limits.deadline),
       interrupter_(limits.interrupter),
       interrupts_before_(limits.interrupts_before),
+      must_be_heard_(limits.must_be_heard),
       next_slot_(usual_slot) {}
 
 Caller::~Caller() {
@@ -195,7 +205,8 @@ Outcome Caller::standing() {
                    "a child of fork cannot use its parent's handle; attach again");
   }
   if (link_.channel().fenced) return explain(Outcome::fenced, Kind::command);
-  if (link_.lost_ || interrupted() || (deadline_ != never && boot_time() >= deadline_)) {
+  const bool is_late = interrupted() || (deadline_ != never && boot_time() >= deadline_);
+  if (link_.lost_ || (is_late && !must_be_heard_)) {
     return explain(Outcome::unavailable, Kind::command);
   }
   return Outcome::ok;
@@ -246,6 +257,8 @@ void Caller::note_change() {
 }
 
 Caller::Changes Caller::changes() { return {changes_of_process, changes_of_thread}; }
+
+std::uint64_t Caller::abandoned() { return abandoned_by_thread; }
 
 void Caller::post(std::size_t slot, std::size_t index, const Request& request) {
   count_change(request.kind);
@@ -322,6 +335,8 @@ bool Caller::sleep(Slot& slot, Time until, bool interruptible) const {
 Reply Caller::give_up(const Flight& flight) {
   Channel& channel = link_.channel();
   Slot& slot = channel.slots[flight.slot];
+  while (must_be_heard_ && slot.state == State::posted && !link_.lost_)
+    std::this_thread::sleep_for(first_in_line_poll);
   if (slot.change(State::posted, State::free)) return {.outcome = Outcome::unavailable};
   if (slot.change(State::taken, State::cancelling)) {
     channel.posted.raise(flight.slot);
@@ -329,6 +344,7 @@ Reply Caller::give_up(const Flight& flight) {
     ring();
     abandon_at_ = std::min(abandon_at_, boot_time() + cancel_grace);
     if (!sleep(slot, abandon_at_, false) && slot.change(State::cancelling, State::abandoned)) {
+      ++abandoned_by_thread;
       return {.outcome = has_effects(flight.kind) ? Outcome::unknown : Outcome::unavailable};
     }
   }

@@ -21,6 +21,10 @@ class Caller {
     [[nodiscard]] static Whole to_the_end(const NodeLink& link) { return {link, Limits{}}; }
     /// Among such steps, a wait that may be given up. It ends as `call` would.
     [[nodiscard]] static Whole as_part_of(const Whole& call) { return {call.link_, call.limits_}; }
+    /// Its requests reach the node however late it is, and are given up only then.
+    [[nodiscard]] static Whole sure_to_be_heard(const NodeLink& link);
+    /// Whether this thread is inside one.
+    [[nodiscard]] static bool under_way();
     Whole(const Whole&) = delete;
     Whole& operator=(const Whole&) = delete;
     ~Whole();
@@ -31,6 +35,7 @@ class Caller {
       Time deadline = never;
       const NodeLink* interrupter = nullptr;
       std::uint32_t interrupts_before = 0;
+      bool must_be_heard = false;
     };
 
     Whole(const NodeLink& link, const Limits& limits);
@@ -112,6 +117,8 @@ class Caller {
   [[nodiscard]] static Changes changes();
   /// Counts one more.
   static void note_change();
+  /// How many requests this thread has given up with no word from the node.
+  [[nodiscard]] static std::uint64_t abandoned();
   /// For a wait outside the channel: `ok` while there is time and the node is there, else why not.
   [[nodiscard]] Outcome standing();
   /// Whether such a wait would leave time for a request.
@@ -154,6 +161,7 @@ class Caller {
   Time abandon_at_ = never;
   const NodeLink* interrupter_;
   std::uint32_t interrupts_before_;
+  bool must_be_heard_;
   std::size_t started_ = 0;
   std::size_t posted_ = 0;
   std::size_t collected_ = 0;

@@ -138,17 +138,26 @@ void PrivateState::forget(const Attachment& handle) {
   variables_ = {};
 }
 
-int PrivateState::take(Attachment& self, std::uint64_t step, Taken& taken) {
+bool PrivateState::empty() {
+  const std::lock_guard lock{mutex_};
+  return variables_.empty() && files_.empty();
+}
+
+int PrivateState::before_checkpoint(bool& any) {
   const std::lock_guard lock{mutex_};
   if (stage_ == Stage::refused) return refuse_unrestored();
   if (stage_ == Stage::registering) stage_ = Stage::checkpointed;
-  // Only a restore shows that these steps follow the ones at which the values were taken.
-  const bool carries = past_.has_met_reserve && past_.restored_step;
-  if (!carries && variables_.empty() && files_.empty()) return FDSM_OK;
+  any = takes_any();
+  return FDSM_OK;
+}
+
+int PrivateState::take(Attachment& self, std::uint64_t step, Taken& taken) {
+  const std::lock_guard lock{mutex_};
+  if (!takes_any()) return FDSM_OK;
   taken = !variables_.empty() ? Taken::variables : !files_.empty() ? Taken::files : Taken::nothing;
   return with_store(self, [&](RankStore& store) -> Checked<void> {
     // Those of another rank count are not this rank's.
-    if (carries && store.reserve().check_rank_count()) {
+    if (carries() && store.reserve().check_rank_count()) {
       if (!store.entries().empty()) taken = Taken::variables;
       ARRAYS_TRY(store.carry_all_but(variables_.names(), step));
     }

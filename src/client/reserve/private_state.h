@@ -24,6 +24,10 @@ class PrivateState {
   /// What was given through a handle ends with it. Call this once it is no longer listed.
   void forget(const Attachment& handle);
 
+  [[nodiscard]] bool empty();
+
+  /// Tells whether take() may have anything to do.
+  [[nodiscard]] int before_checkpoint(bool& any);
   enum class Taken : std::uint8_t { nothing, files, variables };
   /// Copies it into the block, once the process's output has been flushed for a checkpoint.
   [[nodiscard]] int take(Attachment& self, std::uint64_t step, Taken& taken);
@@ -54,6 +58,9 @@ class PrivateState {
   PrivateState(const ClusterName& cluster, PrivateState* older);
   [[nodiscard]] int with_store(Attachment& self, const Use& use);
   [[nodiscard]] int put_files_back(Attachment& self, std::span<KeptFile> files);
+  /// Only a restore shows that these steps follow the ones at which the table's values were taken.
+  [[nodiscard]] bool carries() const { return past_.has_met_reserve && past_.restored_step; }
+  [[nodiscard]] bool takes_any() const { return carries() || !variables_.empty() || !files_.empty(); }
   void note_restore(Attachment& self, std::uint64_t step);
 
   const ClusterName cluster_;

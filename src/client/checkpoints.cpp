@@ -1,0 +1,215 @@
+// The C API's checkpoints and restores.
+//
+// Other ranks may reach a protected variable, as by MPI_Put. So no rank's are copied before all have come to
+// the checkpoint, and no rank leaves a restore before all have theirs back.
+#include "arrays/connected.h"
+#include "client/attachment.h"
+#include "client/guard/vouching.h"
+#include "client/open_call.h"
+#include "client/output/flushing.h"
+#include "job/participant.h"
+#include "job/refused_inputs.h"
+
+namespace fdsm {
+namespace {
+
+using Copies = call::Checkpoint::Copies;
+using Occasion = call::Checkpoint::Occasion;
+
+void note_result(OpenCall& call, int code) {
+  if (code != FDSM_OK && !call.failure) call.failure = arrays::refuse(last_error(), code).value();
+}
+
+Copies copies_of(const OpenCall& call) {
+  return call.failure ? Copies::flawed : call.has_private_state ? Copies::sound : Copies::none;
+}
+
+/// Outside a job. `body(participant)` returns a code of the C API.
+template <class Body>
+int by_itself(Attachment& self, Body body) {
+  Place& place = *self.place;
+  const std::lock_guard guard{place.one_lone_call};
+  const Caller::Changes before = Caller::changes();
+  job::Participant alone{*self.link};
+  if (place.given_up != before.of_process) alone.begin_anew();
+  const int code = body(alone);
+  // What other handles have given up has been made good, so their next call is a new one.
+  if (code == FDSM_OK) Caller::note_change();
+  const bool goes_on = code == FDSM_UNKNOWN || (code == FDSM_UNAVAILABLE && !alone.begins_anew());
+  // The call may itself change the job record.
+  const std::uint64_t own = Caller::changes().of_thread - before.of_thread;
+  place.given_up = goes_on ? std::optional{before.of_process + own} : std::nullopt;
+  return code;
+}
+
+Answer ask_node(Attachment& self, const call::Checkpoint& made) {
+  if (self.place->in_job && job::used_refused_input())
+    end_process("it has read an input that its launcher refuses");
+  const std::uint64_t abandoned = Caller::abandoned();
+  Answer answer = self.link->call(made);
+  // The node has stalled, and does not know yet that this process's stores must wait.
+  if (const Mapping* mapping = Mapping::current(); mapping != nullptr && Caller::abandoned() != abandoned)
+    mapping->protect();
+  return answer;
+}
+
+/// Does what the node asks for, until the checkpoint has ended or the time is up.
+int see_out(Attachment& self, OpenCall& call, Answer answer) {
+  call::Checkpoint made{call.purpose};
+  while (answer.outcome == Outcome::ok && answer.value != 0) {
+    call.begun = true;
+    if (answer.value == call::Checkpoint::take_copies) {
+      note_result(call, self.private_state.take(self, call.purpose.argument, call.taken));
+    } else {
+      note_result(call, PrivateState::check_copies(self, call.taken));
+      ++made.checks;
+    }
+    made.copies = copies_of(call);
+    // Only then would the node hold back the process's stores after a timeout.
+    const auto whole = Caller::Whole::sure_to_be_heard(*self.link);
+    answer = ask_node(self, made);
+  }
+  return answer.outcome == Outcome::invalid && call.failure ? fail(Outcome::invalid, call.failure->cause)
+                                                            : raw(answer.outcome);
+}
+
+int prepare(Attachment& self, OpenCall& call) {
+  if (self.link->inherited()) return FDSM_OK;  // It is refused next.
+  const int code = prepare_checkpoint(self.place->in_job ? static_cast<std::size_t>(self.place->ranks) : 1);
+  return code != FDSM_OK ? code : self.private_state.before_checkpoint(call.has_private_state);
+}
+
+int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {
+  // Once it has begun, the stores of the program's functions would be held back.
+  if (!call.begun) {
+    const int prepared = prepare(self, call);
+    if (prepared != FDSM_OK && occasion == Occasion::call) return prepared;
+    note_result(call, prepared);
+  }
+  if (call.failure) occasion = Occasion::step_unprepared;
+  vouching::vouch(vouching::Occasion::checkpoint);
+  return as_one_call(&self, [&](Attachment&) {
+    return see_out(
+        self, call,
+        ask_node(self, {.purpose = call.purpose, .occasion = occasion, .copies = copies_of(call)}));
+  });
+}
+
+// It prepares for a repeat too. Only the node knows whether that goes on, and it does not if this has stored.
+int checkpoint_alone(Attachment& self, OpenCall& call) {
+  int code = prepare(self, call);
+  if (code == FDSM_OK && call.has_private_state)
+    code = self.private_state.take(self, call.purpose.argument, call.taken);
+  if (code != FDSM_OK) return code;
+  call.has_private_state = call.taken != PrivateState::Taken::nothing;
+  vouching::vouch(vouching::Occasion::checkpoint);
+  return as_one_call(&self, [&](Attachment&) {
+    return by_itself(self, [&](job::Participant& alone) {
+      const auto asked = alone.take_part({.purpose = call.purpose, .copies = copies_of(call)});
+      return asked ? see_out(self, call, {.value = *asked}) : raw(asked.error());
+    });
+  });
+}
+
+int checkpoint(fdsm_t* dsm, Purpose::Kind kind, std::uint64_t step, Occasion occasion) {
+  return with_attachment(dsm, [&](Attachment& self) {
+    const Time began = boot_time();
+    const int code = OpenCall::make(self, {.kind = kind, .argument = step}, [&](OpenCall& call) {
+      show_step(self, step);
+      return self.place->in_job ? checkpoint_as_rank(self, call, occasion) : checkpoint_alone(self, call);
+    });
+    if (code != FDSM_OK) return code;
+    self.steps.note_checkpoint(began);
+    self.private_state.note_checkpoint();
+    return code;
+  });
+}
+
+int prepare_restore(Attachment& self, OpenCall& call) {
+  if (self.link->inherited()) return FDSM_OK;  // It is refused next.
+  flushing::watch_runtimes();
+  call.has_private_state = !self.private_state.empty();
+  return self.private_state.before_restore();
+}
+
+void put_back(Attachment& self, OpenCall& call, std::uint64_t step) {
+  call.begun = true;
+  call.restored_step = step;
+  show_step(self, step);
+  Listing::visit_all([&](Attachment& handle) { note_result(call, handle.tiles.after_restore(handle)); });
+  note_result(call, self.private_state.put_all_back(self, step));
+}
+
+int restore_as_rank(Attachment& self, OpenCall& call) {
+  if (!call.restored_step) {
+    const Answer answer = ask_node(self, {.purpose = call.purpose, .copies = copies_of(call)});
+    if (answer.outcome != Outcome::ok) return raw(answer.outcome);
+    put_back(self, call, answer.value);
+    if (!std::holds_alternative<Combined>(answer.report)) return FDSM_OK;
+  }
+  return raw(self.link->call(call::Barrier{{.kind = Purpose::Kind::restore, .part = 1}}).outcome);
+}
+
+int restore_alone(Attachment& self, OpenCall& call, Timeout timeout) {
+  std::uint64_t step = 0;
+  const int code = by_itself(self, [&](job::Participant& alone) -> int {
+    const auto restored = alone.restore(timeout);
+    step = restored.value_or(0);
+    return restored ? int{FDSM_OK} : raw(restored.error());
+  });
+  if (code == FDSM_OK) put_back(self, call, step);
+  return code;
+}
+
+}  // namespace
+
+int await_commit(Attachment& self) {
+  return raw(self.link->call(call::AwaitCommit{}, self.timeout()).outcome);
+}
+
+}  // namespace fdsm
+
+using namespace fdsm;
+
+int fdsm_checkpoint(fdsm_t* dsm, uint64_t step) {
+  return fdsm::checkpoint(dsm, Purpose::Kind::checkpoint, step, Occasion::call);
+}
+
+int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) {
+  return fdsm::checkpoint(dsm, Purpose::Kind::checkpoint_start, step, Occasion::call);
+}
+
+int fdsm_step(fdsm_t* dsm, uint64_t step) {
+  return with_attachment(dsm, [&](Attachment& self) {
+    bool due = false;
+    int code = self.steps.decide(self, step, Steps::Asker::step, due);
+    if (code == FDSM_OK && due)
+      code = fdsm::checkpoint(dsm, Purpose::Kind::checkpoint_start, step,
+                              is_preparing() ? Occasion::call : Occasion::step);
+    if (code == FDSM_INVALID) self.steps.note_refusal();
+    return code;
+  });
+}
+
+int fdsm_checkpoint_wait(fdsm_t* dsm) {
+  return with_attachment(dsm, [&](Attachment& self) {
+    const Purpose::Kind open = OpenCall::unfinished(self).value_or(Purpose{}).kind;
+    const bool is_open = open == Purpose::Kind::checkpoint || open == Purpose::Kind::checkpoint_start;
+    return is_open ? OpenCall::check_none(self) : await_commit(self);
+  });
+}
+
+int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
+  return with_attachment(dsm, [&](Attachment& self) {
+    return OpenCall::make(self, {.kind = Purpose::Kind::restore}, [&](OpenCall& call) -> int {
+      if (const int prepared = call.begun ? FDSM_OK : prepare_restore(self, call); prepared != FDSM_OK)
+        return prepared;
+      const int code = as_one_call(dsm, [&, timeout = self.timeout()](Attachment&) {
+        return self.place->in_job ? restore_as_rank(self, call) : restore_alone(self, call, timeout);
+      });
+      if (code != FDSM_OK) return code;
+      if (step != nullptr) *step = call.restored_step.value_or(0);
+      return call.failure ? arrays::report(*call.failure) : FDSM_OK;
+    });
+  });
+}

@@ -1,0 +1,34 @@
+// A rank's process has one collective call at a time. One that has timed out stays open: the same call goes
+// on where it was, and any other is refused before it has had any effect.
+#pragma once
+
+#include <functional>
+
+#include "client/reserve/private_state.h"
+#include "core/purpose.h"
+
+namespace fdsm {
+
+struct OpenCall {
+  Purpose purpose;
+  bool begun = false;  ///< Other ranks may count on it.
+
+  std::size_t pieces_done = 0;  ///< Of a reduction or a broadcast.
+
+  // Of a checkpoint or a restore.
+  bool has_private_state = false;
+  PrivateState::Taken taken = PrivateState::Taken::nothing;
+  std::optional<std::uint64_t> restored_step;
+  /// This process's own part has failed. It says so once it has seen the call out.
+  std::optional<arrays::Refusal> failure;
+
+  /// Of the call that the process must repeat, if any.
+  [[nodiscard]] static std::optional<Purpose> unfinished(const Attachment& self);
+  /// Refuses if there is one. Returns a code of the C API.
+  [[nodiscard]] static int check_none(const Attachment& self);
+  /// Runs `body`, which returns such a code, for a new call or the open one. Outside a job each is new.
+  [[nodiscard]] static int make(const Attachment& self, const Purpose& purpose,
+                                const std::function<int(OpenCall&)>& body);
+};
+
+}  // namespace fdsm

@@ -1,0 +1,208 @@
+"""What a checkpoint or restore does in which order, and what may happen while one has timed out."""
+
+import os
+import sys
+import textwrap
+import unittest
+
+from scripts import PREAMBLE, ScriptTest
+from user import FDSM, attempt, run, socket_of
+
+
+class Neighbours(ScriptTest):
+    """A shared file stands for memory that other ranks reach, such as an MPI window."""
+
+    def setUp(self):
+        super().setUp()
+        (self.folder / "window").write_bytes(bytes(8 << 20))
+
+    def test_a_put_before_its_ranks_call_is_in_the_checkpoint(self):
+        self.job(
+            """
+            halo = numpy.memmap("window", "i8", shape=1)
+            if rank == 0:
+                block.protect("halo", halo)
+            block.restore()
+            for step, take in enumerate((block.checkpoint, block.checkpoint_start), 1):
+                if rank == 0:
+                    time_out(take, step); append(f"came-{step}", "")
+                else:
+                    await_file(f"came-{step}"); halo[0] = step
+                take(step)
+                assert block.restore() == step and halo[0] == step
+                block.barrier()
+            """
+        )
+
+    def test_no_rank_leaves_a_restore_before_all_have_their_variables(self):
+        self.job(
+            """
+            field = numpy.memmap("window", "i8")
+            if rank == 0:
+                block.protect("field", field)
+            block.restore(); block.checkpoint(1)
+            for put in range(1, 6):
+                block.restore()
+                if rank == 1:
+                    field[-1] = put
+                block.barrier()
+                assert field[-1] == put
+            """
+        )
+
+
+class InAJob(ScriptTest):
+    def test_other_calls_are_refused_before_they_do_anything(self):
+        self.job(
+            """
+            prepared = []; block.before_checkpoint(lambda: prepared.append(1))
+            block.protect("u", u := numpy.ones(9)); block.restore()
+            if rank == 0:
+                time_out(block.checkpoint_start, 1); del prepared[1:]
+                for call in [block.checkpoint_wait], [block.checkpoint, 2], [block.step, 2], [block.restore]:
+                    assert "call it again" in refusal(*call)
+                append("late", "")
+            await_file("late"); block.checkpoint_start(1); block.checkpoint_wait()
+            assert len(prepared) == 1
+            """
+        )
+
+    STORE_AFTER = """
+        import threading
+        word = block.map()[:8].view("i8"); block.restore()
+        if rank == 0:
+            word[0] = 1
+            %s
+            threading.Timer(0.3, lambda: (signal_node(signal.SIGCONT), append("late", ""))).start()
+            import ctypes; ctypes.memset(word.ctypes.data, 2, 1)  # This lets the timer run.
+        await_file("late"); block.checkpoint(1); block.restore()
+        assert word[0] == 1
+        """
+
+    def test_a_refused_call_lets_no_store_into_the_checkpoint(self):
+        self.job(self.STORE_AFTER % "time_out(block.checkpoint, 1); refusal(block.restore)")
+
+    def test_nor_does_a_node_that_has_stalled(self):
+        stall = """
+            block.set_timeout(0.6)
+            while True:
+                (stop := threading.Timer(0.3, signal_node, [signal.SIGSTOP])).start()
+                try:
+                    block.checkpoint(1)
+                except fdsm.Unavailable:
+                    stop.join(); signal_node(signal.SIGCONT)
+                except fdsm.Unknown:
+                    break
+            stop.join(); block.set_timeout(None)"""
+        self.job(self.STORE_AFTER % stall, "--lease", "20s")
+
+    def test_a_sum_that_stops_between_two_pieces_is_open_too(self):
+        self.job(
+            """
+            from fdsm._library import c
+            values = numpy.ones(1 << 23, "i8"); block.restore(); block.set_timeout(0.001); timeouts = 0
+            while c.fdsm_allreduce(block._open.handle, values.ctypes.data, values.size, 7, 1) != 0:
+                if b"again" in c.fdsm_last_error():
+                    timeouts += 1; block.set_timeout(None)
+                    assert "call it again" in refusal(block.restore)
+                    block.set_timeout(0.001)
+            assert timeouts and all(values[::999] == 1)
+            """,
+            ranks=1,
+        )
+
+    def test_a_restore_that_is_repeated_is_the_same_one(self):
+        self.job(
+            """
+            block.protect("u", u := numpy.ones(9)); block.restore()
+            for _ in range(30):
+                block.set_timeout(0.001 if rank == 0 else None); u += 1
+                while True:
+                    try:
+                        assert block.restore() == 0 and u[0] == 1
+                        break
+                    except (fdsm.Unknown, fdsm.Unavailable):
+                        pass
+                block.set_timeout(None); block.barrier()
+            """
+        )
+
+    def test_an_outsiders_write_to_a_copy_leaves_the_last_checkpoint_of_a_job_that_never_restored(self):
+        self.job(
+            """
+            import subprocess
+            cells = block.map().view("u8")
+            block.protect("u", u := numpy.full(9, 987_654_321 + rank, "u8")); block.checkpoint(1)
+            if rank == 0:
+                at = numpy.flatnonzero(cells == u[0])[0]
+                alone = {name: text for name, text in os.environ.items() if "FDSM_RANK" not in name}
+                stray = f"import fdsm; fdsm.attach().write({8 * at}, bytes(8))"
+                subprocess.run([sys.executable, "-c", stray], env=alone, check=True)
+            assert "block's end" in refusal(block.checkpoint, 2) and block.restore() == 1
+            """
+        )
+
+
+class Alone(ScriptTest):
+    def alone(self, code, size="16M", lease="20s"):
+        self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.folder / "c")
+        run(FDSM, "cluster", "up", "-n", 5, "--size", size, "--lease", lease, "--dir", self.folder / "c")
+        environment = {**os.environ, "FDSM_SOCKET": str(socket_of(self.folder / "c"))}
+        run(sys.executable, "-c", PREAMBLE + textwrap.dedent(code), env=environment, cwd=self.folder)
+
+    def test_a_repeated_checkpoint_has_the_variables_of_the_repeat(self):
+        self.alone(
+            """
+            block.protect("u", u := numpy.ones(9)); block.restore(); block.checkpoint(1)
+            signal_node(signal.SIGSTOP, "c/node-4")
+            time_out(block.checkpoint, 2, after=0.3)
+            signal_node(signal.SIGCONT, "c/node-4")
+            u[:] = 3; block.checkpoint(2)
+            u[:] = 9
+            assert block.restore() == 2 and all(u == 3)
+            """
+        )
+
+    def test_a_timeout_leaves_no_copy_half_made_and_no_room_taken(self):
+        self.alone(
+            """
+            import contextlib, threading
+            def stalled(call, *arguments):
+                tell = lambda number: [signal_node(number, f"c/node-{node}") for node in (2, 3, 4)]
+                block.set_timeout(0.05); tell(signal.SIGSTOP)
+                (wake := threading.Timer(0.5, tell, [signal.SIGCONT])).start()
+                with contextlib.suppress(fdsm.Unknown, fdsm.Unavailable):
+                    call(*arguments)
+                wake.join(); block.set_timeout(None); call(*arguments)
+            mapped_by_another = fdsm.attach().map()
+            block.protect("u", u := numpy.ones(9)); block.restore(); block.checkpoint(1)
+            u += 1; stalled(block.checkpoint, 2)
+            stalled(block.protect, "large", bytearray(9 << 20))
+            """
+        )
+
+    def test_a_refused_checkpoint_has_not_replaced_the_last_one(self):
+        self.alone(
+            """
+            cells = block.map()[-(1 << 20) :].view("u8"); step, value = 123_456_789, 987_654_321
+            block.protect("u", u := numpy.full(9, value, "u8")); block.restore(); block.checkpoint(1)
+            import threading
+            good, at = 1, numpy.flatnonzero(cells == value)[0]
+            def stray():
+                while step not in cells:  # The table is written last.
+                    pass
+                cells[at] = 0
+            for _ in range(10):
+                (thread := threading.Thread(target=stray)).start()
+                try:
+                    block.checkpoint(step); good = step
+                except fdsm.Invalid:
+                    pass
+                thread.join(); step += 1
+                assert block.restore() == good and all(u == value)
+            """
+        )
+
+
+if __name__ == "__main__":
+    unittest.main()
