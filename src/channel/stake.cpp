@@ -32,6 +32,16 @@ std::string link_of(const Holder& holder) {
   return link_prefix(holder.pid_namespace) + std::to_string(holder.pid) + "-" + std::to_string(holder.start);
 }
 
+/// Empty if there is no link. Anybody can make one, but only a node or process of ours has the word. We may
+/// have been root when it was made.
+std::string family_named_by(const std::string& link) {
+  struct stat status{};
+  if (::lstat(link.c_str(), &status) != 0) return "";
+  if (status.st_uid != ::geteuid() && status.st_uid != ::getuid() && status.st_uid != 0) return "";
+  std::error_code absent;
+  return std::filesystem::read_symlink(link, absent);
+}
+
 template <class Number>
 Number leading_number(std::string_view text) {
   Number number = 0;
@@ -59,9 +69,9 @@ void put(int process, const Holder& holder, std::uint64_t family) {
   if (holder.pid_namespace == 0) return;
   const std::string link = link_of(holder);
   const std::string name = std::to_string(family);
-  std::error_code ignored;
-  if (std::filesystem::read_symlink(link, ignored) == name) return;
+  if (family_named_by(link) == name) return;
   clear(holder);
+  std::error_code ignored;
   std::filesystem::create_symlink(name, link, ignored);
 }
 
@@ -74,9 +84,8 @@ void withdraw(const Holder& self) {
 }
 
 bool held(const Holder& self, std::optional<std::uint64_t> family) {
-  std::error_code absent;
-  const std::filesystem::path name = std::filesystem::read_symlink(link_of(self), absent);
-  if (!absent && (!family || name == std::to_string(*family))) return true;
+  const std::string name = family_named_by(link_of(self));
+  if (!name.empty() && (!family || name == std::to_string(*family))) return true;
   rlimit limit{};
   return ::getrlimit(RLIMIT_LOCKS, &limit) == 0 &&
          limit.rlim_cur == limit_for(self.pid, family.value_or(limit.rlim_cur), limit.rlim_max);

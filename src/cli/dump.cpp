@@ -3,6 +3,7 @@
 #include "cli/data.h"
 #include "cli/health.h"
 #include "cli/lost_shards.h"
+#include "cli/own_files.h"
 #include "cli/progress.h"
 #include "dump/image.h"
 #include "dump/npy.h"
@@ -322,10 +323,13 @@ Result<std::vector<DumpTarget>> targets_of(const DumpOptions& options) {
     DataOptions one{.file = index == 0 ? options.data.file : options.more_files[index - 1],
                     .chosen_format = options.data.chosen_format};
     if (!options.arrays.empty()) one.array = options.arrays[index];
+    if (one.file.empty()) return fail("a FILE's name is empty");
     // The parser takes "[a]" for a list.
     if (std::ranges::count(*words, one.file) == 0) return fail("put ./ before a FILE that is in brackets");
-    if (std::ranges::any_of(targets, [&](const DumpTarget& other) { return other.file == one.file; }))
+    if (std::ranges::any_of(
+            targets, [&](const DumpTarget& other) { return plain_path(other.file) == plain_path(one.file); }))
       return fail(one.file + " is given twice");
+    FDSM_TRY(check_may_replace(one.file, {options.data.dir}));
     const auto format = one.format(/*name_must_fit=*/true);
     FDSM_TRY(format);
     targets.push_back({one.file, one.array, *format});

@@ -95,8 +95,12 @@ struct Flaw {
 [[nodiscard]] Result<> set_tuning(Tuning& tuning, std::string_view name, std::string_view value);
 
 using ClusterKey = std::array<unsigned char, 32>;
-/// Refuses a key file that other users can read.
-[[nodiscard]] Result<ClusterKey> load_key(const std::filesystem::path& file);
+enum class KeyUse : std::uint8_t {
+  look,  ///< At the cluster whose folder holds it, which root may do for any user.
+  adopt,
+};
+/// Refuses a key file that other users can read, as its owner can.
+[[nodiscard]] Result<ClusterKey> load_key(const std::filesystem::path& file, KeyUse use = KeyUse::look);
 /// Makes a random key unless the file exists. Safe when several hosts race on a shared folder.
 [[nodiscard]] Result<> ensure_key(const std::filesystem::path& file);
 

@@ -67,6 +67,12 @@ Result<ClusterConfig> load_cluster(const ClusterFolder& folder) {
   FDSM_TRY(text);
   // Root may look at anyone's cluster, and stop it. It can start nothing there: see make_private_folder().
   if (::geteuid() != 0) FDSM_TRY(check_own_folder(folder.root));
+  if (struct stat file{}, root{};
+      ::stat(folder.description().c_str(), &file) == 0 && ::stat(folder.root.c_str(), &root) == 0 &&
+      (root.st_mode & (S_IXGRP | S_IXOTH)) != 0 && others_may_write(folder.description(), file)) {
+    return fail(
+        fmt::format("other users may change {}; run `chmod go-w` on it", folder.description().string()));
+  }
   return parse_cluster(*text, folder.description());
 }
 
@@ -77,13 +83,22 @@ Result<> save_cluster(const ClusterFolder& folder, const ClusterConfig& config) 
   return write_private_file(folder.description(), to_toml(config));
 }
 
-Result<ClusterKey> load_key(const std::filesystem::path& file) {
-  auto text = read_file(file);
-  FDSM_TRY(text);
-  struct stat status{};
-  if (::stat(file.c_str(), &status) == 0 && (status.st_mode & 077) != 0) {
+Result<ClusterKey> load_key(const std::filesystem::path& file, KeyUse use) {
+  const Fd opened{::open(file.c_str(), O_RDONLY | O_CLOEXEC)};
+  struct stat status{}, folder{};
+  if (!opened || ::fstat(opened.get(), &status) != 0) return fail_errno("cannot open " + file.string());
+  if ((status.st_mode & 077) != 0)
     return fail(fmt::format("other users can reach the cluster key {}; give it mode 600", file.string()));
+  const bool of_their_cluster = use == KeyUse::look &&
+                                ::stat((file.parent_path() / ".").c_str(), &folder) == 0 &&
+                                folder.st_uid == status.st_uid;
+  if (status.st_uid != ::geteuid() && !of_their_cluster) {
+    return fail(
+        fmt::format("the cluster key {} belongs to another user ({}), who can read it; name one of your own",
+                    file.string(), status.st_uid));
   }
+  auto text = read_all(opened.get(), file.string());
+  FDSM_TRY(text);
   boost::trim(*text);
   ClusterKey key{};
   if (text->size() != 2 * key.size() || !boost::all(*text, boost::is_xdigit())) {

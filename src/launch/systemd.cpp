@@ -20,7 +20,8 @@ std::string start_of_unit(const Order& order) {
 std::filesystem::path erasure_note(const SiteOptions& site) {
   utsname machine{};
   ::uname(&machine);
-  return plain_path(site.dir) / fmt::format("fresh-{}", site.host.empty() ? machine.nodename : site.host);
+  return plain_path(site.dir) /
+         fmt::format(".fdsm-fresh-{}", site.host.empty() ? machine.nodename : site.host);
 }
 
 Result<> allow_one_start_to_erase(Order& order, const std::filesystem::path& note) {

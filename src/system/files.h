@@ -54,6 +54,24 @@ namespace fdsm {
   return read_all(file.get(), path.string());
 }
 
+/// True if that name exists, and this user has made it. For a folder in which others may make files too.
+[[nodiscard]] inline bool is_own_file(const std::filesystem::path& path) {
+  struct stat status{};
+  return ::lstat(path.c_str(), &status) == 0 && status.st_uid == ::geteuid();
+}
+
+/// As read_file(), but what another user has put there counts as absent.
+[[nodiscard]] inline Result<std::string> read_own_file(const std::filesystem::path& path) {
+  struct stat status{};
+  const auto is_foreign = [&](int found) { return found == 0 && status.st_uid != ::geteuid(); };
+  const std::string what = "cannot open " + path.string();
+  if (is_foreign(::lstat(path.c_str(), &status))) return fail_errno(what, ENOENT);  // A pipe would block.
+  const Fd file{::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW)};
+  if (!file) return fail_errno(what);
+  return is_foreign(::fstat(file.get(), &status)) ? fail_errno(what, ENOENT)
+                                                  : read_all(file.get(), path.string());
+}
+
 /// Makes the name of a new file or folder durable. False with errno set. A folder that cannot be read, or a
 /// file system that cannot sync one, is left as it is.
 [[nodiscard]] inline bool sync_name(const std::filesystem::path& path) {
@@ -79,6 +97,14 @@ namespace fdsm {
   return user.pw_gid == id && name == entry.gr_name;
 }
 
+[[nodiscard]] inline bool others_may_write(const std::filesystem::path& path, const struct stat& status) {
+  // With an access list, the group's bits bound what the users in that list may do.
+  return (status.st_mode & S_IWOTH) != 0 ||
+         ((status.st_mode & S_IWGRP) != 0 &&
+          (::getxattr(path.c_str(), "system.posix_acl_access", nullptr, 0) > 0 ||
+           !is_own_group(status.st_gid)));
+}
+
 /// Refuses a folder in which another user could replace files.
 [[nodiscard]] inline Result<> check_own_folder(const std::filesystem::path& folder) {
   struct stat status{};
@@ -88,10 +114,7 @@ namespace fdsm {
                 "), who could replace the key and the data; name a folder of your own, or one that does not "
                 "exist yet");
   }
-  // With an access list, the group's bits bound what the users in that list may do.
-  const bool listed = ::getxattr(folder.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
-  if ((status.st_mode & S_IWOTH) != 0 ||
-      ((status.st_mode & S_IWGRP) != 0 && (listed || !is_own_group(status.st_gid)))) {
+  if (others_may_write(folder, status)) {
     return fail("other users may write in " + folder.string() +
                 ", and could replace the key and the data; run `chmod go-w` on it, or name a new folder");
   }
@@ -113,7 +136,7 @@ namespace fdsm {
   std::filesystem::path folder;
   for (const std::filesystem::path& part : whole) {
     folder /= part;
-    const bool made = ::mkdir(folder.c_str(), folder == whole ? 0700 : 0777) == 0;
+    const bool made = ::mkdir(folder.c_str(), folder == whole ? 0700 : 0755) == 0;
     if (made && sync_name(folder)) continue;
     const int cause = errno;
     if (std::error_code ignored; made || !std::filesystem::is_directory(folder, ignored)) {

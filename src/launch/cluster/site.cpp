@@ -258,7 +258,7 @@ Result<ClusterKey> install_key(const ClusterFolder& folder, const SiteOptions& o
   const Result<fs::path> source = key_source(options);
   FDSM_TRY(source);
   FDSM_TRY(ensure_key(*source));
-  const auto key = load_key(*source);
+  const auto key = load_key(*source, KeyUse::adopt);
   FDSM_TRY(key);
   FDSM_TRY(make_private_folder(folder.root));
   FDSM_TRY(write_private_file(folder.key(), fmt::format("{:02x}\n", fmt::join(*key, "")), IfExists::keep));

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <csignal>
-#include <fstream>
 
 #include "system/files.h"
 
@@ -13,7 +12,7 @@ namespace {
 // Whole or not at all, but not synced: a pid means nothing after a power cut.
 Result<> write_pid(const std::filesystem::path& file, int pid) {
   const std::string draft = fmt::format("{}.{}", file.string(), pid);
-  std::ofstream{draft} << pid << '\n';
+  ::dprintf(Fd{::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)}.get(), "%d\n", pid);
   if (::rename(draft.c_str(), file.c_str()) != 0) return fail_errno("cannot write " + file.string());
   return {};
 }
