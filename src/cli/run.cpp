@@ -117,6 +117,9 @@ void add_batch(CLI::App& app) {
                    "The members of a job array are one job, and each goes on from the last");
   command.add_option("--task-of", options->launch)->group("");
   command.add_option("--all-hosts", options->all_hosts)->group("");
+  command.add_option("--submission", options->run.order.batch_job.id)->group("");
+  command.add_option("--start", options->run.order.batch_job.requeues)->group("");
+  command.add_flag("--spent-fresh", options->has_spent_fresh)->group("");
   command.add_flag("--rejoin", options->rejoins)->group("");
   add_run_options(command, {options, &options->run}, [options] { return launch::run_batch(*options); });
   command.get_option("program")->description("The number of ranks, then the program and its arguments");

@@ -22,11 +22,14 @@ bool may_run_elsewhere(const ClusterFolder& folder, const ClusterConfig& config)
 Result<bool> ask_to_stop(Connection& connection, Timeout timeout) {
   const auto found = in_words(job::current_job(connection, timeout));
   FDSM_TRY(found);
-  const auto asked = in_words(
-      job::change_record(connection, *found, job::AskToStop{found->run, "`fdsm stop` was given"}, timeout));
-  // The job may be gone, with its nodes, before it has answered.
-  if (!asked && connection.usable()) return tl::unexpected{asked.error()};
   if (!found->active()) return false;
+  const job::AskToStop stop{found->run, std::string{launch::stop_was_given}};
+  // The job may be gone, with its nodes, as soon as the record has changed.
+  bool heard = false;
+  const auto asked = job::submit(connection, *found, stop, timeout, [&] { heard = true; });
+  if (!asked && !heard)
+    return fail(fmt::format("the job may not have heard, so give the command again: {}", last_error()));
+  if (asked && (asked->record.run != found->run || asked->record.stopper != job::Stopper::user)) return false;
   // So that no rank passes a step once this command has returned.
   (void)connection.call(call::Spread{}, job::lock_patience(connection));
   return true;

@@ -15,7 +15,7 @@ Tried<JobRecord> announce(Connection& connection, const JobRecord& record) {
 bool concerns_launchers(const JobRecord& before, const JobRecord& after) {
   return before.state != after.state || before.run != after.run || before.launchers != after.launchers ||
          before.usable != after.usable || before.stop != after.stop || before.move != after.move ||
-         before.drained != after.drained;
+         before.drained != after.drained || before.stopper != after.stopper;
 }
 
 }  // namespace
@@ -39,7 +39,8 @@ Tried<JobRecord> read_record(Connection& connection, Timeout timeout) {
   return announce(connection, *record);
 }
 
-Tried<Submitted> submit(Connection& connection, JobRecord known, const Event& event, Timeout timeout) {
+Tried<Submitted> submit(Connection& connection, JobRecord known, const Event& event, Timeout timeout,
+                        const std::function<void()>& on_stored) {
   // A round is lost only to another change that went through, so the record as a whole always moves on.
   while (true) {
     const auto next = job::apply(known, event);
@@ -47,6 +48,7 @@ Tried<Submitted> submit(Connection& connection, JobRecord known, const Event& ev
     const auto before = ask(connection, swap_in(*next, connection.layout()), timeout);
     JOB_TRY(before);
     if (before->value == known.revision) {
+      on_stored();
       JOB_TRY(announce(connection, *next));
       if (concerns_launchers(known, *next)) JOB_TRY(ring_bell(connection, timeout));
       return Submitted{*next, true};

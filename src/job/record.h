@@ -16,9 +16,10 @@ using Tried = tl::expected<T, Outcome>;
 /// Both tell the node the era of what they return.
 [[nodiscard]] Tried<JobRecord> read_record(Connection& connection, Timeout timeout = {});
 /// Applies the event to `known`, and again to the newer record if that was out of date. Wakes the launchers
-/// if the change concerns them.
-[[nodiscard]] Tried<Submitted> submit(Connection& connection, JobRecord known, const Event& event,
-                                      Timeout timeout = {});
+/// if the change concerns them. `on_stored` is called once the change stands, whatever fails after that.
+[[nodiscard]] Tried<Submitted> submit(
+    Connection& connection, JobRecord known, const Event& event, Timeout timeout = {},
+    const std::function<void()>& on_stored = [] {});
 /// The same, for a caller that needs only the record as it then stands.
 [[nodiscard]] Tried<JobRecord> change_record(Connection& connection, const JobRecord& known,
                                              const Event& event, Timeout timeout = {});

@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 
 // The limit may be changed while the job runs.
 constexpr Duration between_questions_to_slurm = 30s;
+constexpr Duration time_for_answer = 2s;
 constexpr Duration stop_look_interval = 50ms;
 
 std::filesystem::path stop_note(const std::filesystem::path& folder) { return folder / "stop.request"; }
@@ -45,6 +46,10 @@ Result<> prepare_for_stop(const StopOptions& options) {
   return {};
 }
 
+job::AskToStop stop_on_signal(const job::JobRecord& record, const StopOptions& options) {
+  return {record.run, fmt::format("SIG{} has come", ::sigabbrev_np(options.signal)), job::Stopper::signal};
+}
+
 Result<bool> ask_to_stop_by_note(const std::filesystem::path& folder, Duration patience) {
   const std::filesystem::path note = stop_note(folder);
   FDSM_TRY(write_private_file(note, fmt::format("{:x}\n", std::random_device{}())));
@@ -58,20 +63,26 @@ StopWatch::StopWatch(const StopOptions& options, const std::filesystem::path& fo
   if (options_.before != Duration{}) time_limit_ = time_limit_in_environment();
 }
 
-bool StopWatch::take_note() {
-  return read_file(note_).value_or(stale_note_) != stale_note_ && ::unlink(note_.c_str()) == 0;
+std::optional<job::AskToStop> StopWatch::request(const job::JobRecord& record, bool signalled, bool leads) {
+  using job::Stopper;
+  job::AskToStop stop{record.run, "", Stopper::nobody};
+  if (leads && read_file(note_).value_or(stale_note_) != stale_note_) {
+    stop = {record.run, std::string{stop_was_given}, Stopper::user};
+    // That tells its writer that the job has heard.
+    if (record.stopper == Stopper::user) ::unlink(note_.c_str());
+  } else if (leads && limit_is_near()) {
+    stop = {record.run, fmt::format("Slurm's time limit is under {} away", format_duration(options_.before)),
+            Stopper::time_limit};
+  } else if (signalled) {
+    stop = stop_on_signal(record, options_);
+  }
+  return record.active() && stop.by > record.stopper ? std::optional{stop} : std::nullopt;
 }
 
-const std::string& StopWatch::cause(bool signalled, bool leads) {
-  if (!cause_.empty()) return cause_;
-  if (signalled) return cause_ = fmt::format("SIG{} has come", ::sigabbrev_np(options_.signal));
-  if (!leads) return cause_;
-  if (take_note()) return cause_ = "`fdsm stop` was given";
-  if (options_.before == Duration{}) return cause_;
+bool StopWatch::limit_is_near() {
+  if (options_.before == Duration{}) return false;
   if (!asker_.joinable()) asker_ = std::jthread{std::bind_front(&StopWatch::follow_time_limit, this)};
-  if (time_limit_.load() - boot_time() <= options_.before)
-    cause_ = fmt::format("Slurm's time limit is under {} away", format_duration(options_.before));
-  return cause_;
+  return time_limit_.load() - boot_time() <= options_.before;
 }
 
 void StopWatch::follow_time_limit(const std::stop_token& dismissed) {
@@ -83,7 +94,11 @@ void StopWatch::follow_time_limit(const std::stop_token& dismissed) {
     if (limit) time_limit_ = *limit;
     if (!limit && first && time_limit_.load() == never && !dismissed.stop_requested())
       say("--stop-before does not know the time limit yet: {}", limit.error().message);
-    sleep.wait_for(lock, dismissed, between_questions_to_slurm, [] { return false; });
+    const Duration to_last_question = time_limit_.load() - boot_time() - options_.before - time_for_answer;
+    const Duration rest = to_last_question > time_for_answer
+                              ? std::min(to_last_question, between_questions_to_slurm)
+                              : between_questions_to_slurm;
+    sleep.wait_for(lock, dismissed, rest, [] { return false; });
   }
 }
 

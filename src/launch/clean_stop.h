@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <thread>
 
-#include "core/types.h"
+#include "record/events.h"
 #include "system/result.h"
 
 namespace fdsm::launch {
@@ -15,9 +15,13 @@ struct StopOptions {
   Duration before{};  ///< Slurm's time limit. Zero for no such stop.
 };
 
+inline constexpr std::string_view stop_was_given = "`fdsm stop` was given";
+
 /// Checks the options, and holds their signal back until it is listened for. Call it before any thread
 /// starts.
 [[nodiscard]] Result<> prepare_for_stop(const StopOptions& options);
+
+[[nodiscard]] job::AskToStop stop_on_signal(const job::JobRecord& record, const StopOptions& options);
 
 /// For a machine that shares the cluster's folder and runs no node. False if no launcher has answered in
 /// time.
@@ -27,17 +31,18 @@ class StopWatch {
  public:
   StopWatch(const StopOptions& options, const std::filesystem::path& folder);
 
-  /// Why the job should stop, or nothing. Call it about once a second. Only a host that `leads` asks Slurm.
-  [[nodiscard]] const std::string& cause(bool signalled, bool leads);
+  /// The stop that this record has yet to take, if any. Call it about once a second. Only a host that `leads`
+  /// asks Slurm, and answers a note.
+  [[nodiscard]] std::optional<job::AskToStop> request(const job::JobRecord& record, bool signalled,
+                                                      bool leads);
 
  private:
   void follow_time_limit(const std::stop_token& dismissed);
-  [[nodiscard]] bool take_note();
+  [[nodiscard]] bool limit_is_near();
 
   const StopOptions options_;
   const std::filesystem::path note_;
   const std::string stale_note_;
-  std::string cause_;
   std::atomic<Time> time_limit_ = never;
   std::jthread asker_;
 };

@@ -31,6 +31,11 @@ constexpr Duration time_to_serve = 5s;
 constexpr Duration time_for_hung_archive = 30s;
 constexpr std::string_view same_command = "the same command on";
 
+bool was_stopped_before_requeue(const JobRecord& record, Order order) {
+  order.continues = order.resume = false;  // The script had those before the stop.
+  return record.stopper == job::Stopper::user && !record.last_job.finished && asks_to_continue(record, order);
+}
+
 Tried<> listen_for_bell(Connection& connection, Wakeup& wakeup) {
   for (Tried<std::uint64_t> heard = 0; heard; heard = job::await_bell(connection, *heard)) wakeup.notify();
   return {};
@@ -111,7 +116,7 @@ void Launcher::rest(std::uint64_t seen) {
     wakeup.await(seen, std::min(left, Lookout::interval));
     if (connection_ != nullptr && !lookout_.obstacle(leads()).what.empty()) return;
     if (wakeup.count() == seen && nodes_have_ended_attempt()) return;
-    if (!stop_to_ask_for().empty() || job_watch_.wants_move()) return;
+    if (stop_to_ask_for() || job_watch_.wants_move()) return;
   }
 }
 
@@ -138,9 +143,9 @@ bool Launcher::nodes_have_ended_attempt() {
          connection_->era().value_or(Era{}).ended >= attempt_->number();
 }
 
-std::string Launcher::stop_to_ask_for() {
-  if (run_ == 0 || !record_.active() || record_.stop != job::Stop::none) return "";
-  return stop_watch_.cause(situation_.stop_on_came, leads());
+std::optional<job::AskToStop> Launcher::stop_to_ask_for() {
+  if (run_ == 0 || record_.run != run_) return std::nullopt;
+  return stop_watch_.request(record_, situation_.stop_on_came, leads());
 }
 
 void Launcher::note_casualty() {
@@ -265,8 +270,7 @@ Tried<> Launcher::advance() {
   if (record_.run != run_) return follow_newer_run();
   order_.on_record(record_);
 
-  if (std::string why = stop_to_ask_for(); !why.empty())
-    JOB_TRY(submit(job::AskToStop{run_, std::move(why)}));
+  while (const std::optional<job::AskToStop> stop = stop_to_ask_for()) JOB_TRY(submit(*stop));
   if (record_.stop == job::Stop::saved) {
     // With their wrappers, before the nodes end only the programs.
     supervisor_.kill_ranks();
@@ -317,6 +321,13 @@ Tried<> Launcher::advance() {
 }
 
 Tried<> Launcher::seek_admission() {
+  if (was_stopped_before_requeue(record_, order_)) {
+    order_.on_record(record_);
+    result_ = Ending{
+        job::stopped_status,
+        fmt::format("{} before Slurm started this batch job again. Submit it anew to go on", stop_was_given)};
+    return {};
+  }
   const auto verdict = admission_.seek(*connection_, record_);
   JOB_TRY(verdict);
   Tried<> joined;

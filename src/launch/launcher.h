@@ -54,7 +54,7 @@ class Launcher {
   void look_at_ranks();
   [[nodiscard]] bool nodes_have_ended_attempt();
   /// Why the job should stop, if the record has yet to hear of that.
-  [[nodiscard]] std::string stop_to_ask_for();
+  [[nodiscard]] std::optional<job::AskToStop> stop_to_ask_for();
   void note_casualty();
   void end_run(Ending ending);
   void leave_on_signal();

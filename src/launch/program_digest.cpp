@@ -31,14 +31,6 @@ bool belongs_to_system(const fs::path& file) {
   return folder == "/usr/bin" || folder == "/bin";
 }
 
-std::uint64_t digest_of_file(const fs::path& file, std::uint64_t digest) {
-  std::ifstream in{file, std::ios::binary};
-  std::string chunk(std::size_t{1} << 18, '\0');
-  while (in.read(chunk.data(), std::ssize(chunk)).gcount() > 0)
-    digest = XXH3_64bits_withSeed(chunk.data(), static_cast<std::size_t>(in.gcount()), digest);
-  return digest;
-}
-
 std::vector<fs::path> code_in(const std::string& path, const std::vector<std::string>& command) {
   std::vector<fs::path> files;
   for (std::size_t i = 1; i < command.size(); ++i) {
@@ -50,6 +42,14 @@ std::vector<fs::path> code_in(const std::string& path, const std::vector<std::st
 }
 
 }  // namespace
+
+std::uint64_t digest_of_file(const fs::path& file, std::uint64_t digest) {
+  std::ifstream in{file, std::ios::binary};
+  std::string chunk(std::size_t{1} << 18, '\0');
+  while (in.read(chunk.data(), std::ssize(chunk)).gcount() > 0)
+    digest = XXH3_64bits_withSeed(chunk.data(), static_cast<std::size_t>(in.gcount()), digest);
+  return digest;
+}
 
 std::uint64_t digest_of_program(const std::string& path, const std::vector<std::string>& command) {
   std::uint64_t digest = 0;

@@ -2,10 +2,14 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
 #include <vector>
 
 namespace fdsm::launch {
+
+/// Of its contents, and of an earlier digest, which an empty file leaves as it is.
+[[nodiscard]] std::uint64_t digest_of_file(const std::filesystem::path& file, std::uint64_t digest = 0);
 
 /// Covers the file at `path`, and the programs and scripts among its arguments, as in `python3 model.py` or
 /// `numactl ./model`. It leaves out the system's own tools, which hosts may have in different versions, and

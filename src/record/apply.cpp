@@ -202,7 +202,8 @@ Verdict on(JobRecord& record, const BeginRun& event) {
   if (event.gathers_again && record.begun) return overtaken;
   record.previous_state = event.gathers_again ? State::abandoned : record.state;
   record.previous_status = event.gathers_again ? 1 : record.status;
-  if (!event.gathers_again) record.stop = Stop::none;
+  if (!event.gathers_again) std::tie(record.stop, record.stopper) = std::pair{Stop::none, Stopper::nobody};
+  record.blame = Blame::unknown;
   end_run(record, State::starting, 0, "");
   ++record.run;
   record.cluster = event.cluster;
@@ -376,6 +377,11 @@ Verdict on(JobRecord& record, const RemoveHost& event) {
 }
 
 Verdict on(JobRecord& record, const EndRun& event) {
+  const bool has_failed = record.state == State::failed || record.state == State::abandoned;
+  if (record.run == event.run && record.unlaunched && has_failed && event.blame > record.blame) {
+    record.blame = event.blame;
+    return accepted;
+  }
   if (!open_to_launchers(record, event.run) || (event.only_at && !is_at(record, *event.only_at)))
     return overtaken;
   if (event.status == 0 && record.attempts == 0) return overtaken;
@@ -389,6 +395,7 @@ Verdict on(JobRecord& record, const EndRun& event) {
     finish_filling(record);
     return accepted;
   }
+  record.blame = event.blame;
   end_run(record, event.status == 0 ? State::finished : State::failed, event.status, event.why);
   return accepted;
 }
@@ -404,7 +411,9 @@ Verdict on(JobRecord& record, const Abandon& event) {
 
 Verdict on(JobRecord& record, const AskToStop& event) {
   if (record.run != event.run || !record.active()) return overtaken;
-  if (record.stop != Stop::none) return needless;
+  if (event.by <= record.stopper) return needless;
+  record.stopper = event.by;
+  if (record.stop != Stop::none) return accepted;
   record.stop = Stop::asked;
   if (record.state == State::running || record.attempts == 0) record.reason.set(event.why);
   return accepted;

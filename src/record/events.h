@@ -147,6 +147,7 @@ struct EndRun {
   int status = 0;
   std::string why;
   std::optional<Stage> only_at;
+  Blame blame = Blame::unknown;  ///< A run that has failed already takes only this, if it explains more.
 };
 
 /// None of these launchers was found alive.
@@ -160,6 +161,7 @@ struct Abandon {
 struct AskToStop {
   std::uint32_t run = 0;
   std::string why;
+  Stopper by = Stopper::user;
 };
 
 struct NoteInput {

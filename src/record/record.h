@@ -54,6 +54,15 @@ enum class Stop : std::uint8_t {
   asked,  ///< Its next checkpoint is its last.
   saved,  ///< Its ranks never leave that checkpoint.
 };
+/// Who has asked for it. Each overrules those before it.
+enum class Stopper : std::uint8_t { nobody, signal, time_limit, user };
+/// What a run's failure is put down to. Each explains those before it.
+enum class Blame : std::uint8_t {
+  unknown,
+  other_rank,  ///< One is gone, and has not said how.
+  program,
+  loss,
+};
 /// EX_TEMPFAIL: the same command, with --continue, will get further.
 inline constexpr int stopped_status = 75;
 
@@ -168,13 +177,15 @@ struct JobRecord {
   /// One more than a rank of the last attempt that has exited with zero and never attached, or zero.
   std::uint32_t unattached = 0;
   Stop stop = Stop::none;  ///< For good. Once it is saved, the run has `stopped_status`, however it ends.
-  Stop move = Stop::none;  ///< To start again on other nodes.
-  NodeSet launchers;       ///< The hosts that take part, each named by its first node.
-  NodeSet usable;          ///< The nodes that could take ranks now.
-  NodeSet placed;          ///< Those that could when the attempt began. See placement.h.
-  NodeSet drained;         ///< These get ranks only if no other node is left.
-  NodeSet slow;            ///< These only if other nodes would be more crowded.
-  Text<252> reason;        ///< Why the last attempt ended, or this one is to stop.
+  Stopper stopper = Stopper::nobody;
+  Blame blame = Blame::unknown;  ///< Only if it is `unlaunched`.
+  Stop move = Stop::none;        ///< To start again on other nodes.
+  NodeSet launchers;             ///< The hosts that take part, each named by its first node.
+  NodeSet usable;                ///< The nodes that could take ranks now.
+  NodeSet placed;                ///< Those that could when the attempt began. See placement.h.
+  NodeSet drained;               ///< These get ranks only if no other node is left.
+  NodeSet slow;                  ///< These only if other nodes would be more crowded.
+  Text<252> reason;              ///< Why the last attempt ended, or this one is to stop.
   std::vector<Restart> restarts;
 
   // The job.

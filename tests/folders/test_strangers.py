@@ -4,7 +4,6 @@ import os
 import stat
 import sys
 import unittest
-from pathlib import Path
 
 from user import FDSM, UserTest, attempt, cluster, own_subnet, run, socket_of
 

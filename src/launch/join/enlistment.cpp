@@ -134,8 +134,8 @@ bool Enlistment::stop_after_loss(int status, const std::string& why) {
   return true;
 }
 
-Tried<> Enlistment::close(int status, const std::string& why) {
-  return submit(job::EndRun{run_, status, why});
+Tried<> Enlistment::close(int status, const std::string& why, job::Blame blame) {
+  return submit(job::EndRun{.run = run_, .status = status, .why = why, .blame = blame});
 }
 
 Tried<> Enlistment::submit(const job::Event& event) {

@@ -30,7 +30,7 @@ class Enlistment {
   /// Zero while the job runs.
   [[nodiscard]] int status() const;
   /// Ends the job, unless it has ended already.
-  [[nodiscard]] job::Tried<> close(int status, const std::string& why);
+  [[nodiscard]] job::Tried<> close(int status, const std::string& why, job::Blame blame = {});
   /// If the job was to stop, the loss of a rank stops it at its last checkpoint. With no node to ask, this
   /// says what the other ranks will make of it.
   [[nodiscard]] bool stop_after_loss(int status, const std::string& why);

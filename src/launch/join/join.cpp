@@ -91,8 +91,9 @@ class Member {
     const int status = stop_signal_ != 0 ? 128 + stop_signal_
                                          : status_.value_or(std::max(exit.value_or(Exit{}).status(), 1));
     const std::string& why = done.error().message;
-    const bool stops = !failed_ && stop_signal_ == 0 && enlistment_.stop_after_loss(status, why);
-    const bool told = enlistment_.close(status, why) && record.run == run_;
+    const bool stops =
+        blame_ != job::Blame::program && stop_signal_ == 0 && enlistment_.stop_after_loss(status, why);
+    const bool told = enlistment_.close(status, why, blame_) && record.run == run_;
     if (told && record.stopped() && rank_ == 0) say("the job has ended: {}", record.reason.get());
     // The first failure ends the other ranks, and is the one that counts.
     if (told && record.state == State::failed && record.reason.get() != why) return record.status;
@@ -114,7 +115,7 @@ class Member {
                                          .input = ::isatty(STDIN_FILENO) != 0 ? null_device() : STDIN_FILENO,
                                          .rank = true,
                                          .ignored_signal = order_.stop.signal});
-    failed_ = !process;
+    if (!process) blame_ = job::Blame::program;
     FDSM_TRY(process);
     std::array<pollfd, 2> events{{{process->fd(), POLLIN}, {signals_.get(), POLLIN}}};
     Result<> patient;
@@ -127,8 +128,7 @@ class Member {
                              enlistment_.record().launchers, call_timeout_);
         }
       }
-      if (const std::string& why = stop_watch_.cause(stop_on_came_, rank_ == 0); !why.empty())
-        (void)enlistment_.submit(job::AskToStop{run_, why});
+      pass_on_stop();
       if (ready != 0) continue;
       patient = enlistment_.still_runs() == false ? fail("its other ranks have ended it")
                                                   : look_around(describe_stopped({{rank_, process->pid()}}));
@@ -138,7 +138,8 @@ class Member {
       if (patient && stop_signal_ == 0 && connection_.era().value_or(Era{}).ended >= attempt &&
           !process->ends_within(time_to_finish)) {
         const RankReport report = connection_.report(attempt, rank_).value_or(RankReport{});
-        patient = fail(blame(judge_running_rank(rank_, report).value_or(Casualty{.story = ended_by_nodes})));
+        patient =
+            fail(blame(judge_running_rank(rank_, report).value_or(Casualty{Casualty::Cause::bystander})));
       }
     }
     process->signal_group(SIGKILL);
@@ -168,6 +169,14 @@ class Member {
     return patient;
   }
 
+  void pass_on_stop() {
+    const job::JobRecord& record = enlistment_.record();
+    while (record.run == run_) {
+      const auto stop = stop_watch_.request(record, stop_on_came_, rank_ == 0);
+      if (!stop || !enlistment_.submit(*stop)) return;
+    }
+  }
+
   /// Zero if none has come.
   int take_signal() {
     const int number = next_signal(signals_);
@@ -179,6 +188,7 @@ class Member {
   /// Fails if the job cannot go on. `stopped` describes our rank, if it is.
   Result<> look_around(const std::string& stopped) {
     const std::optional<std::uint32_t> lost = connection_.usable() ? neighbours_->lost() : rank_;
+    if (lost) blame_ = *lost == rank_ ? job::Blame::loss : job::Blame::other_rank;
     if (lost) return fail(fmt::format("rank {} was lost, or its node", *lost));
     if (rank_ == 0 && ++looks_ % looks_a_note == 0) {
       const auto latest = job::read_record(connection_, call_timeout_);
@@ -218,7 +228,10 @@ class Member {
 
   std::string blame(const Casualty& casualty) {
     status_ = casualty.status;
-    failed_ = casualty.cause == Casualty::Cause::failure && !died_of(order_.stop, casualty);
+    const bool failed = casualty.cause == Casualty::Cause::failure && !died_of(order_.stop, casualty);
+    blame_ = failed                                         ? job::Blame::program
+             : casualty.cause == Casualty::Cause::bystander ? job::Blame::other_rank
+                                                            : job::Blame::loss;
     return casualty.cause == Casualty::Cause::bystander ? ended_by_nodes : casualty.story;
   }
 
@@ -261,7 +274,7 @@ class Member {
   JobWatch job_watch_{site_, job::NodeSet{}.set(raw(connection_.node())), false};
   unsigned looks_ = 0;
   std::optional<int> status_;  ///< Of a rank that has not ended well.
-  bool failed_ = false;        ///< By its own fault.
+  job::Blame blame_ = job::Blame::unknown;
   std::optional<Departure> departure_;
 };
 

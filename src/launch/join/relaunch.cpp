@@ -2,12 +2,15 @@
 
 #include <poll.h>
 
+#include <map>
 #include <set>
 
 #include "job/presence.h"
 #include "launch/processes/nodes.h"
 #include "launch/processes/process.h"
+#include "launch/slurm/slurm.h"
 #include "launch/story.h"
+#include "launch/systemd.h"
 #include "transport/observer.h"
 
 namespace fdsm::launch {
@@ -29,25 +32,32 @@ class Relauncher {
       FDSM_TRY(status);
       if (stop_signal_ != 0) return 128 + stop_signal_;
       if (*status == 0) {
-        // A site's script around mpirun may drop its status.
         const auto now = record(10 * look_interval);
-        if (!now || now->run == before->run || now->state != job::State::failed) return 0;
-        status = now->status;
+        if (now && now->run != before->run && now->state == job::State::finished) return 0;
       }
-      FDSM_TRY(keep_own_node());
-      const auto left = answering_nodes();
-      FDSM_TRY(left);
-      const bool lost_nodes = std::exchange(lost_own_nodes_, false) || !std::ranges::includes(*left, *nodes);
-      const auto after = record_once_ended(before->run);
+      const auto after = record_once_ended(before->run, *nodes);
       if (stop_signal_ != 0) return 128 + stop_signal_;
       FDSM_TRY(after);
-      const bool ran = after->run != before->run && after->begun;
+      const bool gathered = after->run != before->run, ran = gathered && after->begun;
       if (ran && after->stopped()) return job::stopped_status;
       if (ran && after->state == job::State::finished) return 0;
-      // Open MPI gives 132 if it cannot start a rank, as if a signal had come.
-      const bool never_started = after->run == before->run && *status != 128 + SIGKILL;
-      if (!lost_nodes && (never_started || !tells_of_loss(*status, ran ? after->reason.get() : "")))
-        return status;
+      for (const auto& [node, start] : node_starts_) (void)start.command.ends_within(time_to_exit);
+      const auto left = answering_nodes();
+      FDSM_TRY(left);
+      const bool lost = std::exchange(lost_own_nodes_, false) || !std::ranges::includes(*left, *nodes) ||
+                        // Open MPI gives 132 if it cannot start a rank, as if a signal had come.
+                        (gathered ? was_lost(*after, *status) : *status == 128 + SIGKILL);
+      if (*status == 0) {
+        // A site's script around mpirun may drop its status.
+        status = gathered ? std::max<int>(after->status, 1) : 1;
+        if (!lost) say("the launcher has exited with 0, but the job has not {}", ran ? "finished" : "begun");
+      }
+      if (!lost) return status;
+      if ((stop_on_came_ || (ran && after->stop != job::Stop::none)) && (ran || begun) &&
+          after->can_restart() && after->has_checkpoint) {
+        say("the job has stopped at step {}, which is saved", after->step);
+        return job::stopped_status;
+      }
       if (ran && !after->can_restart() && after->contents != job::Contents::whole) {
         say("the job is not started again, since it has changed the block and never called fdsm_restore");
         return status;
@@ -58,6 +68,7 @@ class Relauncher {
         return status;
       }
       say("a rank or host was lost, so the job is started again");
+      if (input_start_ >= 0) ::lseek(STDIN_FILENO, input_start_, SEEK_SET);
       begun = begun || ran;
       before = after;
       nodes = left;
@@ -69,10 +80,19 @@ class Relauncher {
   /// A launcher may wait for ever for a host that has lost power.
   static constexpr Duration time_to_exit = std::chrono::seconds{15};
 
+  static constexpr Duration between_node_starts = std::chrono::seconds{5};
+
+  struct NodeStart {
+    Process command;
+    Time at;
+  };
+
   /// A program's own failure would only come again.
-  static bool tells_of_loss(int status, std::string_view reason) {
-    return (status > 128 && status <= 128 + SIGRTMAX) ||
-           (status == 1 && reason.find("lost") != std::string_view::npos);
+  static bool was_lost(const job::JobRecord& record, int status) {
+    if (record.blame >= job::Blame::program) return record.blame == job::Blame::loss;
+    if (record.state == job::State::failed && record.attempts == 0) return false;  // It was refused.
+    // No `join` has lived to tell. After MPI_Abort that is MPI's doing, and the status is the program's.
+    return status == 0 || status > 128 || (status == 1 && record.blame == job::Blame::other_rank);
   }
 
   [[nodiscard]] std::vector<std::string> command(bool begun) const {
@@ -108,13 +128,18 @@ class Relauncher {
     std::array<pollfd, 2> events{{{process->fd(), POLLIN}, {signals_.get(), POLLIN}}};
     Time overdue = never;
     int own_signal = 0;
+    bool stop_is_heard = false;
     while (events[0].revents == 0) {
-      const int ready = ::poll(events.data(), events.size(), static_cast<int>(look_interval.count()));
-      if (const int number = take_signal(); number != 0) process->signal(number);
+      const Timeout pause = stop_on_came_ && !stop_is_heard ? look_interval / 50 : look_interval;
+      const int ready = ::poll(events.data(), events.size(), static_cast<int>(pause.count()));
+      if (const int number = take_signal(); number != 0 && number != order_.stop.signal)
+        process->signal(number);
       if (ready != 0) continue;
       if (overdue == never) {
-        if (stop_signal_ == 0 && !lost_own_nodes_) (void)keep_own_node();
+        if (stop_signal_ == 0) keep_own_nodes(nodes);
         const auto now = record(look_interval);
+        if (now && now->run != last_run) order_.on_record(*now);
+        if (stop_on_came_ && now && now->run != last_run) stop_is_heard = ask_to_stop(*now);
         if (now && now->run != last_run && !now->active() && now->state != job::State::finished)
           overdue = boot_time() + time_to_exit;
       } else if (boot_time() > overdue) {
@@ -124,13 +149,13 @@ class Relauncher {
       }
     }
     const Exit exit = process->reap().value_or(Exit{.signal = SIGKILL});
-    if (input_start_ >= 0 && exit.status() != 0) ::lseek(STDIN_FILENO, input_start_, SEEK_SET);
     return own_signal != 0 ? 128 + own_signal : exit.status();
   }
 
   int take_signal() {
     const int number = next_signal(signals_);
     if (number != 0 && number != SIGUSR1 && number != SIGUSR2) stop_signal_ = number;
+    stop_on_came_ = stop_on_came_ || (number != 0 && number == order_.stop.signal);
     return number;
   }
 
@@ -147,32 +172,50 @@ class Relauncher {
     return nodes;
   }
 
-  /// Without one, we could not even learn how the job has ended.
-  [[nodiscard]] Result<> keep_own_node() {
-    if (std::ranges::any_of(site_.nodes, [&](NodeId node) { return running_pid(site_.folder, node) != 0; }))
-      return {};
-    lost_own_nodes_ = true;
-    const auto up =
-        Process::start({.program = self_,
-                        .arguments = {self_, "cluster", "up", "--dir=" + site_.folder.root.string(),
-                                      fmt::format("--node={}", raw(site_.nodes.front()))},
-                        .input = null_device()});
-    FDSM_TRY(up);
-    if (up->ends_within(patience_) && up->reap().value_or(Exit{}).status() == 0) return {};
-    return fail("this host's nodes are lost, and cannot be started again");
+  /// Starts those of this host that do not run, without waiting. `used` have answered before this launch.
+  void keep_own_nodes(const std::set<NodeId>& used) {
+    std::erase_if(node_starts_, [](const auto& entry) {
+      const auto& [command, at] = entry.second;
+      return boot_time() - at > between_node_starts && command.ends_within({}) && command.reap();
+    });
+    for (const NodeId node : site_.nodes) {
+      if (!takes_ranks(site_.config.hosts[raw(node)]) || running_pid(site_.folder, node) != 0) continue;
+      lost_own_nodes_ = lost_own_nodes_ || used.contains(node);
+      if (node_starts_.contains(node)) continue;
+      auto up =
+          Process::start({.program = self_,
+                          .arguments = {self_, "cluster", "up", "--dir=" + site_.folder.root.string(),
+                                        "--host=" + site_.address(), fmt::format("--node={}", raw(node))},
+                          .input = null_device()});
+      if (up) node_starts_.emplace(node, NodeStart{std::move(*up), boot_time()});
+    }
+  }
+
+  [[nodiscard]] std::unique_ptr<Connection> attach() const {
+    for (const NodeId node : site_.nodes) {
+      if (auto connection = Connection::attach(site_.folder.socket(node).c_str())) return connection;
+    }
+    return nullptr;
+  }
+
+  [[nodiscard]] bool ask_to_stop(const job::JobRecord& record) const {
+    const auto connection = attach();
+    return connection && job::submit(*connection, record, stop_on_signal(record, order_.stop), look_interval);
   }
 
   [[nodiscard]] Result<job::JobRecord> record(Timeout timeout) const {
-    for (const NodeId node : site_.nodes) {
-      if (const auto connection = Connection::attach(site_.folder.socket(node).c_str()))
-        return job::current_job(*connection, timeout).map_error([](Outcome) { return Error{last_error()}; });
+    if (const auto connection = attach()) {
+      return job::current_job(*connection, timeout).map_error([](Outcome) {
+        return Error{fmt::format("the cluster does not serve ({}); see `fdsm status`", last_error())};
+      });
     }
     return fail(fmt::format("no node of the cluster in {} runs on this host; `fdsm cluster up` starts them",
                             site_.folder.root.string()));
   }
 
-  Result<job::JobRecord> record_once_ended(std::uint32_t last_run) {
+  Result<job::JobRecord> record_once_ended(std::uint32_t last_run, const std::set<NodeId>& nodes) {
     for (const Time deadline = boot_time() + patience_;;) {
+      keep_own_nodes(nodes);
       auto now = record(10 * look_interval);
       if (now && (now->run == last_run || !now->active())) return now;
       pollfd signals{signals_.get(), POLLIN};
@@ -189,14 +232,19 @@ class Relauncher {
   const std::string self_ = std::filesystem::read_symlink("/proc/self/exe");
   const off_t input_start_ = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
   const Fd signals_ = take_signals();
+  std::map<NodeId, NodeStart> node_starts_;
   int stop_signal_ = 0;
+  bool stop_on_came_ = false;
   bool lost_own_nodes_ = false;  ///< During this launch.
 };
 
 }  // namespace
 
-Result<int> launch_until_done(const JoinOptions& options, const Relaunch& relaunch) {
+Result<int> launch_until_done(JoinOptions options, const Relaunch& relaunch) {
   ignore_user_signals();
+  FDSM_TRY(prepare_for_stop(options.order.stop));
+  options.order.batch_job = slurm::batch_job();
+  FDSM_TRY(complete_from_systemd(options.order, options.site));
   return open_site(options.site).and_then([&](const Site& site) {
     return Relauncher{site, options, relaunch}.run();
   });

@@ -13,6 +13,6 @@ struct Relaunch {
 };
 
 /// Returns the job's exit status. Call it before any thread is started.
-[[nodiscard]] Result<int> launch_until_done(const JoinOptions& options, const Relaunch& relaunch);
+[[nodiscard]] Result<int> launch_until_done(JoinOptions options, const Relaunch& relaunch);
 
 }  // namespace fdsm::launch

@@ -39,11 +39,13 @@ std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
   return pointers;
 }
 
-std::vector<char*> environment_with(const std::vector<std::string>& additions) {
+std::vector<char*> environment_with(const std::vector<std::string>& additions,
+                                    std::span<const std::string_view> withheld) {
   std::vector<char*> all = pointers_to(additions);
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view name{*entry, std::strcspn(*entry, "=") + 1};
-    if (std::ranges::none_of(additions, [&](auto& added) { return added.starts_with(name); })) {
+    if (std::ranges::none_of(additions, [&](auto& added) { return added.starts_with(name); }) &&
+        std::ranges::none_of(withheld, [&](auto start) { return name.starts_with(start); })) {
       all.push_back(*entry);
     }
   }
@@ -104,7 +106,7 @@ Result<Process> Process::start(const Command& command) {
   if (command.rank) additions.push_back("FDSM_RANK_PID=" + std::string(digits, '\0'));
   Birth birth{command,
               pointers_to(command.arguments),
-              environment_with(additions),
+              environment_with(additions, command.withheld),
               first_file_limit(),
               ::getpid(),
               command.rank ? std::span{additions.back()}.last(digits) : std::span<char>{}};
@@ -204,9 +206,10 @@ Fd take_signals(std::initializer_list<int> more) {
   return Fd{::signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK)};
 }
 
-int next_signal(const Fd& signals) {
+Signal next_signal_from(const Fd& signals) {
   signalfd_siginfo info{};
-  return ::read(signals.get(), &info, sizeof info) == sizeof info ? static_cast<int>(info.ssi_signo) : 0;
+  if (::read(signals.get(), &info, sizeof info) != sizeof info) return {};
+  return {static_cast<int>(info.ssi_signo), static_cast<int>(info.ssi_pid)};
 }
 
 void raise_file_limit() {

@@ -28,7 +28,8 @@ struct RankInput {
 struct Command {
   std::string program;  ///< A path.
   std::vector<std::string> arguments;
-  std::vector<std::string> environment;  ///< NAME=value, in addition to ours or in its place.
+  std::vector<std::string> environment;      ///< NAME=value, in addition to ours or in its place.
+  std::vector<std::string_view> withheld{};  ///< It gets none of our variables that begin so.
   int input = STDIN_FILENO;
   /// Descriptors of ours whose signals go to the child's process group. The child sees to that itself, since
   /// it may cause one before we could.
@@ -84,8 +85,13 @@ void ignore_user_signals();
 /// Blocks the signals that are passed on to ranks, and any `more`, for good. The result tells of them, and
 /// does not block. Under nohup, SIGHUP is not among them.
 [[nodiscard]] Fd take_signals(std::initializer_list<int> more = {});
-/// From that descriptor. Zero if none has come.
-[[nodiscard]] int next_signal(const Fd& signals);
+struct Signal {
+  int number = 0;  ///< Zero if none has come.
+  int sender = 0;
+};
+/// From that descriptor.
+[[nodiscard]] Signal next_signal_from(const Fd& signals);
+[[nodiscard]] inline int next_signal(const Fd& signals) { return next_signal_from(signals).number; }
 /// Lets us hold descriptors for thousands of children. They start with the old limit.
 void raise_file_limit();
 

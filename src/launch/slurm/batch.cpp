@@ -2,10 +2,10 @@
 
 #include <charconv>
 #include <regex>
-#include <set>
 
 #include "launch/slurm/batch_steps.h"
-#include "launch/slurm/slurm_control.h"
+#include "launch/slurm/requeue.h"
+#include "launch/slurm/slurm.h"
 #include "launch/slurm/submission.h"
 #include "launch/story.h"
 #include "system/environment.h"
@@ -45,8 +45,7 @@ Result<> complete_batch(BatchOptions& options) {
       order.command.size() < 2)
     return fail("give the options, the number of ranks, and then the program");
 
-  if (options.chain) ::unsetenv("SLURM_ARRAY_TASK_ID");
-  const std::string index{environment_variable("SLURM_ARRAY_TASK_ID")};
+  const std::string index{options.chain ? "" : environment_variable("SLURM_ARRAY_TASK_ID")};
   const std::string branch = order.archive.from ? fmt::format("-from-{}", *order.archive.from) : "";
   site.dir = site.dir.empty()
                  ? folder_named_after(order.command) + branch + (index.empty() ? "" : "-" + index)
@@ -66,44 +65,23 @@ Result<int> be_launcher(BatchOptions options) {
     order.fresh = order.resume = order.accept_loss = false;
     order.continues = true;
   }
-  StepNews last = StepNews::left;
-  bool told = false;
-  std::set<std::uint64_t> steps;
-  order.on_record = [&](const job::JobRecord& record) {
-    if (record.state != job::State::running) return;
-    if (!std::exchange(told, true)) tell_batch(options.launch, StepNews::attempt);
-    // Loading a copy changes the step too.
-    if (record.filling == 0 && steps.size() < 2 && steps.insert(record.step).second && steps.size() == 2)
-      tell_batch(options.launch, StepNews::progress);
-  };
-  options.run.on_end = [&] { last = StepNews::job_ended; };
+  if (options.has_spent_fresh) order.fresh = false;
+  order.batch_job.array_index = slurm::array_index();
+  StepReporter reporter{options.launch};
+  order.on_record = [&](const job::JobRecord& record) { reporter.follow(record); };
+  bool job_ended = false;
+  options.run.on_end = [&] { job_ended = true; };
   const std::time_t launched_at = std::time(nullptr);
   Result<int> status = run_job(options.run);
   // A cluster that waits in vain for the batch host is never opened, so nothing has watched that.
-  if (!status && !told && slurm::has_controller()) (void)slurm::end_job_if_batch_host_is_lost(launched_at);
-  tell_batch(options.launch, last, status.value_or(1));
+  if (!status && !reporter.has_told(StepNews::attempt) && slurm::has_controller())
+    (void)slurm::end_job_if_batch_host_is_lost(launched_at);
+  const bool signalled = status.value_or(0) > 128;
+  reporter.tell(job_ended   ? StepNews::job_ended
+                : signalled ? StepNews::dismissed
+                            : StepNews::left,
+                status.value_or(1));
   return status;
-}
-
-bool stopped_for_time_limit(const StopOptions& stop) {
-  // Slurm may send its warning signal a minute early.
-  const Duration slack = stop.signal != 0 ? 65s : 5s;
-  return stop.before != Duration{} &&
-         slurm::time_limit().value_or(never) <= boot_time() + stop.before + slack;
-}
-
-void requeue_because(std::string_view why) {
-  say("{}, and goes back into Slurm's queue", why);
-  if (const Result<> queued = slurm::requeue(); !queued)
-    say("it cannot be requeued, so submit it again to go on; {}", queued.error().message);
-}
-
-/// For a job that may reach no checkpoint before its limit. Returns when to look again.
-Time requeue_at_limit() {
-  const Time due = slurm::has_controller() ? slurm::time_limit().value_or(never) - 3s : never;
-  if (boot_time() < due) return std::min(due, boot_time() + 1min);  // The limit may be changed.
-  requeue_because("the job's time is up. It keeps its last checkpoint");
-  return never;
 }
 
 }  // namespace
@@ -118,9 +96,16 @@ Result<int> run_batch(BatchOptions options) {
   auto words = own_arguments();
   FDSM_TRY(words);
   words->erase(words->begin(), words->begin() + 2);
-  const auto submission = Submission::note(options, has_own_folder);
+  order.batch_job = options.chain ? slurm::chain() : slurm::batch_job();
+  if (options.chain) ::unsetenv("SLURM_ARRAY_TASK_ID");
+  auto submission = Submission::find(options, has_own_folder);
   FDSM_TRY(submission);
-  if (submission->continues()) words->insert(words->begin(), "--continue");
+  if (const std::optional<int> status = submission->earlier_end()) return *status;
+  FDSM_TRY(submission->begin());
+  words->insert(words->begin(), {fmt::format("--submission={}", order.batch_job.id),
+                                 fmt::format("--start={}", submission->start_number())});
+  if (submission->has_spent_fresh()) words->insert(words->begin(), "--spent-fresh");
+  if (submission->continues() && !order.fresh) words->insert(words->begin(), "--continue");
   if (order.stop.before == Duration{} && slurm::has_controller()) {
     const Duration quarter = (slurm::time_limit().value_or(never) - boot_time()) / 4;
     order.stop.before =
@@ -128,17 +113,14 @@ Result<int> run_batch(BatchOptions options) {
     words->insert(words->begin(), "--stop-before=" + format_duration(order.stop.before));
   }
 
-  const auto end = run_steps(*words, options.run.site, signals,
-                             [&] { return options.chain ? never : requeue_at_limit(); });
-  if (!end || !end->began) submission->withdraw();
+  Requeuer requeuer{options.chain, signals};
+  const auto end = run_steps(*words, options.run.site, signals, [&](const BatchStory& story) {
+    submission->follow(story);
+    requeuer.tend(story, submission->idle_starts());
+  });
+  submission->end(end.value_or(BatchStory{}));
   FDSM_TRY(end);
-  if (end->status == 0) submission->close();
-  if (end->status == job::stopped_status && !end->dismissed && !options.chain &&
-      stopped_for_time_limit(order.stop)) {
-    requeue_because("the job is saved");
-  }
-  if (end->lacks_hosts && !end->dismissed)
-    requeue_because("the job cannot go on without the hosts that it has lost");
+  requeuer.decide(*end, submission->idle_starts());
   return end->status;
 }
 

@@ -12,7 +12,8 @@ struct BatchOptions {
   // What a launcher is told by the command in the script.
   std::string launch;  ///< Empty in that command itself.
   std::string all_hosts;
-  bool rejoins = false;  ///< The job has begun, so nothing may be erased or given up any more.
+  bool has_spent_fresh = false;  ///< See Submission.
+  bool rejoins = false;          ///< The job has begun, so nothing may be erased or given up any more.
 };
 
 /// Returns the job's exit status. Call it before any thread is started.

@@ -58,8 +58,10 @@ bool BatchHostWatch::holds_finish_back() {
   if (!has_answered_ || boot_time() >= finish_due_) return false;
   const bool silent = !host_answers(address_, port_);
   const bool first = finish_due_ == never;
-  const bool holds = (silent || asks_) && (!first || slurm::may_be_requeued()) &&
-                     (silent || slurm::end_job_if_batch_host_is_lost(launched_at_));
+  const bool holds =
+      (silent || asks_) &&
+      (!first || slurm::job_status().map(&slurm::JobStatus::may_be_requeued).value_or(false)) &&
+      (silent || slurm::end_job_if_batch_host_is_lost(launched_at_));
   finish_due_ = holds ? std::min(finish_due_, boot_time() + longest_wait_for_slurm) : Time{};
   return holds;
 }

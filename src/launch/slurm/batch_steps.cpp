@@ -6,7 +6,9 @@
 
 #include "launch/processes/process.h"
 #include "launch/slurm/batch_host_watch.h"
+#include "launch/slurm/slurm.h"
 #include "launch/slurm/slurm_control.h"
+#include "launch/slurm/submission.h"
 #include "launch/story.h"
 #include "system/environment.h"
 #include "system/poller.h"
@@ -15,6 +17,7 @@ namespace fdsm::launch {
 namespace {
 
 using namespace std::chrono_literals;
+using Dismissal = BatchStory::Dismissal;
 
 constexpr Duration first_step_retry = 2s;
 constexpr unsigned most_step_doublings = 7;
@@ -23,13 +26,17 @@ constexpr Duration time_to_follow = 5s;
 constexpr Duration time_after_signal = 25s;
 constexpr std::size_t longest_held_line = 1 << 16;
 
-std::string news_mark(const std::string& launch) { return fmt::format("fdsm-news:{}:", launch); }
+/// srun would take these for options that divert a launcher's input or news, end it, or run it elsewhere.
+const std::vector<std::string_view> defaults_of_srun{
+    "SLURM_STDINMODE=", "SLURM_STDOUTMODE=", "SLURM_STDERRMODE=", "SRUN_INPUT=",  "SRUN_OUTPUT=",
+    "SRUN_ERROR=",      "SLURM_LABELIO=",    "SLURM_TIMELIMIT=",  "SLURM_BCAST=", "SLURM_CLUSTERS="};
 
 struct Step {
   enum class State : std::uint8_t {
     first,      ///< Its launcher is one of those that begin the job.
     returning,  ///< It has been started again, and has yet to find the job.
     working,
+    ending,   ///< Its launcher has seen the run end.
     leaving,  ///< Its launcher has said its last word.
     down,
   };
@@ -48,22 +55,22 @@ class Steps {
   Steps(const std::vector<std::string>& words, const SiteOptions& site, std::string srun, Poller poller)
       : words_(words), site_(site), srun_(std::move(srun)), poller_(std::move(poller)) {}
 
-  Result<BatchEnd> run(const Fd& signals, const std::function<Time()>& tend) {
+  Result<BatchStory> run(const Fd& signals, const Tend& tend) {
     const auto hosts =
         all_hosts_.empty() ? HostList(1) : parse_host_list(all_hosts_, "Slurm's list of hosts", 1);
     FDSM_TRY(hosts);
-    FDSM_TRY(poller_.watch(signals.get(), EPOLLIN, [&](auto) { on_signal(next_signal(signals)); }));
+    FDSM_TRY(poller_.watch(signals.get(), EPOLLIN, [&](auto) { on_signal(next_signal_from(signals)); }));
     for (const ListedHost& host : *hosts)
       FDSM_TRY(start(steps_.emplace_back(Step{host.name}), Step::State::first));
     while (std::ranges::any_of(steps_, [](const Step& step) { return step.srun.has_value(); })) {
       if (clear_up_at_ == never) start_those_due();
       if (boot_time() > clear_up_at_) end_stragglers();
-      if (progress_ && clear_up_at_ == never && boot_time() >= next_tending_) next_tending_ = tend();
+      tend(story_);
       poller_.poll(500ms);
     }
-    end_.status = job_status_.value_or(std::max(worst_status_, 1));
-    end_.lacks_hosts = end_.lacks_hosts && !job_status_;
-    return end_;
+    story_.status = job_status_.value_or(std::max(worst_status_, 1));
+    if (story_.has(StepNews::finished)) story_.status = std::max(story_.status, status_after_end_);
+    return story_;
   }
 
  private:
@@ -74,7 +81,7 @@ class Steps {
     if (!step.host.empty()) line.insert(line.end(), {"--nodes=1", "--ntasks=1", "--nodelist=" + step.host});
     line.insert(line.end(), {self_, "batch", "--task-of=" + launch_});
     if (!step.host.empty()) line.push_back("--all-hosts=" + all_hosts_);
-    if (end_.began) line.emplace_back("--rejoin");
+    if (story_.has(StepNews::attempt)) line.emplace_back("--rejoin");
     line.insert(line.end(), words_.begin(), words_.end());
 
     std::array<int, 2> ends{};
@@ -82,13 +89,12 @@ class Steps {
     step.errors.reset(ends[0]);
     ::fcntl(ends[0], F_SETFL, O_NONBLOCK);
     const Fd inlet{ends[1]};
-    // Each host gets all of sbatch's --input.
-    std::error_code ignored;
-    const char* const own_input = "/proc/self/fd/0";
-    const Fd input{::open(std::filesystem::is_regular_file(own_input, ignored) ? own_input : "/dev/null",
-                          O_RDONLY | O_CLOEXEC)};
-    auto srun =
-        Process::start({.program = srun_, .arguments = line, .input = input.get(), .errors = inlet.get()});
+    const Fd input{::open(batch_input(), O_RDONLY | O_CLOEXEC)};
+    auto srun = Process::start({.program = srun_,
+                                .arguments = line,
+                                .withheld = defaults_of_srun,
+                                .input = input.get(),
+                                .errors = inlet.get()});
     FDSM_TRY(srun);
     step.srun = std::move(*srun);
     step.state = state;
@@ -105,8 +111,8 @@ class Steps {
       if (hosts && std::ranges::count(*hosts, step.host, &ListedHost::name) == 0) {
         say("{} is no longer one of this Slurm job's hosts", step.host);
         step.next_start = never;
-        end_.lacks_hosts = slurm::has_controller();
-        if (!end_.began) clear_up_after({});  // A new cluster would wait for it.
+        story_.lacks_hosts = slurm::has_controller();
+        if (!story_.has(StepNews::attempt)) clear_up_after({});  // A new cluster would wait for it.
       } else if (const Result<> started = start(step, Step::State::returning); !started) {
         say("{}", started.error().message);
         put_off(step);
@@ -150,18 +156,25 @@ class Steps {
   }
 
   void hear(Step& step, StepNews news, int status) {
-    progress_ = progress_ || news == StepNews::progress;
-    if (news == StepNews::progress) return;
-    step.state = news == StepNews::attempt ? Step::State::working : Step::State::leaving;
+    story_.news.insert(news);
+    if (news == StepNews::saw_end) step.state = Step::State::ending;
+    const bool last_word =
+        news == StepNews::job_ended || news == StepNews::dismissed || news == StepNews::left;
+    if (!last_word && news != StepNews::attempt) return;
+    // Only one host has the last copy to make, and may fail at that.
+    if (news == StepNews::job_ended && step.state == Step::State::ending)
+      status_after_end_ = std::max(status_after_end_, status);
+    if (story_.dismissal <= Dismissal::launchers)
+      story_.dismissal = news == StepNews::dismissed ? Dismissal::launchers : Dismissal::none;
+    step.state = last_word ? Step::State::leaving : Step::State::working;
     worst_status_ = std::max(worst_status_, status);
     if (news == StepNews::attempt) {
-      end_.began = true;
       step.failures = 0;
       worst_status_ = 0;
     } else if (news == StepNews::job_ended) {
       if (job_status_ != 0) job_status_ = status;
       clear_up_after(time_to_follow);
-    } else if (!end_.began && step.failures == 0 && 2 * ++refusals_ >= steps_.size()) {
+    } else if (!story_.has(StepNews::attempt) && step.failures == 0 && 2 * ++refusals_ >= steps_.size()) {
       clear_up_after(time_to_follow);
     }
   }
@@ -179,19 +192,25 @@ class Steps {
     step.state = Step::State::down;
     put_off(step);
     const auto carries_job = [](const Step& one) {
-      return one.state == Step::State::first || one.state == Step::State::working;
+      return one.state == Step::State::first || one.state == Step::State::working ||
+             one.state == Step::State::ending;
     };
     if (std::ranges::none_of(steps_, carries_job)) clear_up_after(time_to_follow);
   }
 
-  void on_signal(int number) {
+  void on_signal(Signal signal) {
+    const int number = signal.number;
     if (number == SIGUSR1 || number == SIGUSR2) {
       for (const Step& step : steps_) {
         // Before its task runs, srun would give up its step.
         if (step.state == Step::State::working) step.srun->signal(number);
       }
     } else if (number != 0) {
-      end_.dismissed = true;
+      const bool from_within =
+          number != SIGTERM || (signal.sender != 0 && (signal.sender == slurm::step_daemon() ||
+                                                       ::getsid(signal.sender) == ::getsid(0)));
+      if (story_.dismissal <= Dismissal::launchers)
+        story_.dismissal = from_within ? Dismissal::from_within : Dismissal::shutdown;
       worst_status_ = Exit{.signal = number}.status();
       clear_up_after(time_after_signal);
     }
@@ -200,14 +219,18 @@ class Steps {
   void clear_up_after(Duration time) { clear_up_at_ = std::min(clear_up_at_, boot_time() + time); }
 
   // A launcher that has worked may take long to save. The srun of a dead host waits until Slurm marks it
-  // down.
+  // down. One that has missed the end, and is left alone, can do nothing more.
   void end_stragglers() {
     const Time pause = boot_time() + time_to_follow;
+    const auto winds_up = [](const Step& step) {
+      return step.state == Step::State::ending || step.state == Step::State::leaving;
+    };
+    const bool all_gone = story_.has(StepNews::saw_end) && std::ranges::none_of(steps_, winds_up);
     for (Step& step : steps_) {
-      const bool busy = step.state == Step::State::working || step.state == Step::State::leaving;
+      const bool busy = winds_up(step) || (step.state == Step::State::working && !all_gone);
       const auto port = static_cast<std::uint16_t>(site_.base_port() + 1);
-      if (!step.srun ||
-          (busy && !end_.dismissed && (step.host.empty() || host_answers(step.host + site_.suffix, port))))
+      if (!step.srun || (busy && story_.dismissal <= Dismissal::launchers &&
+                         (step.host.empty() || host_answers(step.host + site_.suffix, port))))
         continue;
       step.srun->signal(std::exchange(step.told_to_end, true) ? SIGKILL : SIGTERM);
     }
@@ -225,10 +248,9 @@ class Steps {
   std::deque<Step> steps_;
   std::set<std::string> remarks_;
 
-  BatchEnd end_;
-  bool progress_ = false;
-  Time next_tending_{};
+  BatchStory story_;
   std::optional<int> job_status_;
+  int status_after_end_ = 0;  ///< The worst of those that have seen the run end.
   int worst_status_ = 0;      ///< Of the launchers that have gone since the last attempt began.
   std::size_t refusals_ = 0;  ///< Hosts that left before any attempt. A job needs more than half.
   Time clear_up_at_ = never;  ///< Set once the job is over.
@@ -236,12 +258,8 @@ class Steps {
 
 }  // namespace
 
-void tell_batch(const std::string& launch, StepNews news, int status) {
-  std::fputs(fmt::format("{}{}{}\n", news_mark(launch), raw(news), status).c_str(), stderr);
-}
-
-Result<BatchEnd> run_steps(const std::vector<std::string>& words, const SiteOptions& site, const Fd& signals,
-                           const std::function<Time()>& tend) {
+Result<BatchStory> run_steps(const std::vector<std::string>& words, const SiteOptions& site,
+                             const Fd& signals, const Tend& tend) {
   auto srun = find_program("srun");
   FDSM_TRY(srun);
   auto poller = Poller::create();

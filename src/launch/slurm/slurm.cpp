@@ -6,6 +6,7 @@
 #include <boost/algorithm/string.hpp>
 #include <charconv>
 
+#include "launch/slurm/slurm_control.h"
 #include "system/environment.h"
 #include "system/files.h"
 
@@ -26,14 +27,7 @@ std::uint32_t number_at(std::string_view text) {
   return number;
 }
 
-/// Also under the other batch systems whose host files we read.
-std::string_view array_index() {
-  const std::string_view index = first_set({"SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID"});
-  if (!index.empty()) return index;
-  // Grid Engine and LSF count from 1, and set theirs outside arrays too.
-  const std::string_view other = first_set({"SGE_TASK_ID", "LSB_JOBINDEX"});
-  return number_at(other) != 0 ? other : "";
-}
+std::uint32_t job_number() { return number_at(first_set({"SLURM_JOB_ID"})); }
 
 /// "4(x2),3" gives 4, 4 and 3.
 std::vector<unsigned> tasks_by_host() {
@@ -85,9 +79,32 @@ Result<HostList> hosts(unsigned slots, std::size_t nodes_needed) {
 
 std::uint32_t tasks() { return number_at(first_set({"SLURM_STEP_NUM_TASKS", "SLURM_NTASKS"})); }
 
-BatchJob batch_job() {
-  return {number_at(first_set({"SLURM_JOB_ID"})), number_at(first_set({"SLURM_RESTART_COUNT"})),
-          std::string{array_index()}};
+std::string_view array_index() {
+  const std::string_view index = first_set({"SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID"});
+  if (!index.empty()) return index;
+  // Grid Engine and LSF count from 1, and set theirs outside arrays too.
+  const std::string_view other = first_set({"SGE_TASK_ID", "LSB_JOBINDEX"});
+  return number_at(other) != 0 ? other : "";
+}
+
+std::uint32_t restarts() {
+  static const std::uint32_t count = [] {
+    // Slurm sets this only after a restart. Until then it is that of the job which has submitted ours.
+    const std::uint32_t told = number_at(first_set({"SLURM_RESTART_COUNT"}));
+    if (told == 0 || !has_controller()) return told;
+    const auto ask = [](auto&&...) { return job_status(); };
+    return ask().or_else(ask).or_else(ask).value_or(JobStatus{.restarts = told}).restarts;
+  }();
+  return count;
+}
+
+BatchJob batch_job() { return {job_number(), restarts(), std::string{array_index()}}; }
+
+BatchJob chain() {
+  constexpr std::uint32_t starts_a_member = 1024;
+  const std::uint32_t place = number_at(first_set({"SLURM_ARRAY_TASK_ID"})) -
+                              number_at(first_set({"SLURM_ARRAY_TASK_MIN", "SLURM_ARRAY_TASK_ID"}));
+  return {number_at(first_set({"SLURM_ARRAY_JOB_ID", "SLURM_JOB_ID"})), place * starts_a_member + restarts()};
 }
 
 std::string step() {
@@ -98,12 +115,12 @@ std::uint16_t base_port() {
   // Above the ports of clusters on one machine, and below those that the kernel gives to connections. Jobs
   // that follow each other are five ranges apart, for hosts with more nodes than one has ports.
   constexpr std::uint64_t first = 13000, ranges = 307, width = 64;
-  const std::uint64_t job = batch_job().id;
+  const std::uint64_t job = job_number();
   return job == 0 ? 0 : static_cast<std::uint16_t>(first + 5 * job % ranges * width);
 }
 
 int step_daemon() {
-  for (int pid = batch_job().id != 0 ? ::getppid() : 0; pid > 1;) {
+  for (int pid = job_number() != 0 ? ::getppid() : 0; pid > 1;) {
     const std::string status = read_file(fmt::format("/proc/{}/status", pid)).value_or("");
     if (status.starts_with("Name:\tslurmstepd\n")) return pid;
     constexpr std::string_view label = "\nPPid:\t";

@@ -11,7 +11,13 @@ namespace fdsm::launch::slurm {
 [[nodiscard]] Result<HostList> hosts(unsigned slots, std::size_t nodes_needed);
 /// Of our step, on all hosts. Zero if unknown.
 [[nodiscard]] std::uint32_t tasks();
+/// Empty outside a job array. Also under the other batch systems whose host files we read.
+[[nodiscard]] std::string_view array_index();
+/// How often our job has been requeued. The first call may ask the controller.
+[[nodiscard]] std::uint32_t restarts();
 [[nodiscard]] BatchJob batch_job();
+/// Our job's array as one batch job, of which each member is another start.
+[[nodiscard]] BatchJob chain();
 /// Tells one srun from any other, unless they have the same $FDSM_LAUNCH.
 [[nodiscard]] std::string step();
 /// A --port for our job. Jobs get the same only if their numbers differ by a multiple of 307. Zero outside a

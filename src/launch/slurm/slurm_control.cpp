@@ -28,6 +28,7 @@ Result<std::string> output_of(const std::vector<std::string>& words, const std::
   const auto child = Process::start({.program = *program,
                                      .arguments = words,
                                      .environment = {"SLURM_TIME_FORMAT=%s"},
+                                     .withheld = {"SQUEUE_", "SCONTROL_", "SCANCEL_", "SLURM_CLUSTERS="},
                                      .input = null_device(),
                                      .output = output.get(),
                                      .errors = errors.get()});
@@ -47,7 +48,7 @@ Result<std::string> output_of(const std::vector<std::string>& words, const std::
 /// One field of squeue's --format.
 Result<std::string> about_job(const std::string& field, const std::stop_token& dismissed = {}) {
   const std::string job{environment_variable("SLURM_JOB_ID")};
-  const auto answer = output_of({"squeue", "-h", "-j", job, "-o", "%A " + field}, dismissed);
+  const auto answer = output_of({"squeue", "-h", "-t", "all", "-j", job, "-o", "%A " + field}, dismissed);
   FDSM_TRY(answer);
   // The number of an array's last member also stands for the whole array.
   std::istringstream lines{*answer};
@@ -89,14 +90,19 @@ std::string value_in(const std::string& line, const std::string& name) {
   return "";
 }
 
+std::int64_t number_in(const std::string& line, const std::string& name) {
+  return std::strtoll(value_in(line, name).c_str(), nullptr, 10);
+}
+
 Result<std::string> job_description() {
-  return about_job("%i").and_then(
-      [](const std::string& member) { return output_of({"scontrol", "show", "job", member}); });
+  return about_job("%i")
+      .and_then([](const std::string& member) { return output_of({"scontrol", "show", "job", member}); })
+      // The first line has the job's name, which may look like anything.
+      .map([](const std::string& text) { return text.substr(text.find('\n') + 1); });
 }
 
 bool has_booted_after(const std::string& host, std::time_t since) {
-  const std::string boot = value_in(output_of({"scontrol", "show", "node", host}).value_or(""), "BootTime");
-  return std::strtoll(boot.c_str(), nullptr, 10) > since;
+  return number_in(output_of({"scontrol", "show", "node", host}).value_or(""), "BootTime") > since;
 }
 
 }  // namespace
@@ -118,9 +124,17 @@ Result<HostList> allocated_hosts() {
 
 Result<> requeue() { return end_job_with({"scontrol", "requeue"}); }
 
-bool may_be_requeued() {
-  const auto job = job_description();
-  return job && value_in(*job, "BatchFlag") != "0" && value_in(*job, "Requeue") != "0";
+Result<JobStatus> job_status() {
+  return job_description().map([](const std::string& job) {
+    const auto limit = parse_time_left(value_in(job, "TimeLimit"));
+    return JobStatus{
+        .running = value_in(job, "JobState") == "RUNNING" || value_in(job, "JobState") == "SUSPENDED",
+        .may_be_requeued = value_in(job, "BatchFlag") != "0" && value_in(job, "Requeue") != "0",
+        .preempted = number_in(job, "PreemptTime") >= std::max<std::int64_t>(number_in(job, "StartTime"), 1),
+        .restarts = static_cast<std::uint32_t>(number_in(job, "Restarts")),
+        .time_left = limit ? *limit - parse_time_left(value_in(job, "RunTime")).value_or(Duration{})
+                           : Duration::max()};
+  });
 }
 
 bool end_job_if_batch_host_is_lost(std::time_t since) {
@@ -129,7 +143,7 @@ bool end_job_if_batch_host_is_lost(std::time_t since) {
   const auto hosts = parse_host_list(value_in(*job, "NodeList"), "Slurm's list of hosts", 1);
   const std::string host = value_in(*job, "BatchHost");
   // Our clock may be behind the controller's.
-  since = std::max<std::time_t>(since, std::strtoll(value_in(*job, "StartTime").c_str(), nullptr, 10));
+  since = std::max<std::time_t>(since, number_in(*job, "StartTime"));
   if (!hosts || (std::ranges::count(*hosts, host, &ListedHost::name) != 0 && !has_booted_after(host, since)))
     return false;
   return (value_in(*job, "Requeue") == "0" ? end_job_with({"scancel"}) : requeue()).has_value();

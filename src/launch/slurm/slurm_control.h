@@ -19,8 +19,15 @@ namespace fdsm::launch::slurm {
 /// Requeues a batch job whose script's host is down, or has booted after `since`, or cancels one that forbids
 /// that. True if it has.
 [[nodiscard]] bool end_job_if_batch_host_is_lost(std::time_t since);
-/// It is a batch job that allows that.
-[[nodiscard]] bool may_be_requeued();
+
+struct JobStatus {
+  bool running = true;          ///< Slurm has not begun to end or requeue it.
+  bool may_be_requeued = true;  ///< It is a batch job that allows that.
+  bool preempted = false;
+  std::uint32_t restarts = 0;
+  Duration time_left{};
+};
+[[nodiscard]] Result<JobStatus> job_status();
 
 /// Gives each host its leaf switch or block as its domain, if the site has a topology and they are on
 /// several.

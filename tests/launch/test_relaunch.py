@@ -1,0 +1,83 @@
+"""`fdsm join --launcher` goes by the job's record, whatever status the launcher gives."""
+
+import os
+import signal
+import unittest
+
+from jobs import STEPPER, JobTest, environment_of, eventually, node_pid, steps
+from user import FDSM, Background, cluster
+
+# One rank. It waits while `hold` exists, and ends with $STATUS.
+LAUNCHER = """
+echo launched
+while [ -e hold ]; do sleep 0.05; done
+SLURM_PROCID=0 SLURM_STEP_NUM_TASKS=1 SLURM_STEP_ID=$$ "$@" &
+echo "join $!"
+wait $! && exit
+exit ${STATUS:-$?}
+"""
+
+
+class Relaunch(JobTest):
+    def setUp(self):
+        super().setUp()
+        (self.folder / "launcher").write_text(LAUNCHER)
+        self.enterContext(cluster(self.dir, 5))
+
+    def start(self, status="", *options):
+        launcher = "--launcher", f"STATUS={status} sh launcher"
+        command = FDSM, "join", "--dir", self.dir, *options, *launcher, "--", STEPPER, self.stop_file
+        job = self.enterContext(Background("prlimit", "--core=0", *command, cwd=self.folder))
+        job.await_line("passed")
+        return job
+
+    def signal_rank(self, number):
+        os.kill(next(pid for pid in self.survivors() if "FDSM_RANK_PID" in environment_of(pid)), number)
+
+    def test_a_launch_that_is_killed_whole_and_gives_zero_is_started_again(self):
+        job = self.start(0)
+        while not steps("join", job.output):
+            job.await_line(" ")
+        os.kill(steps("join", job.output)[0], signal.SIGKILL)
+        self.await_restart(job)
+        self.finish(job)
+
+    def test_a_launcher_that_starts_nothing_is_no_success(self):
+        self.assert_fails(1, "has not begun", FDSM, "join", "--dir", self.dir, "--launcher", "true", "true")
+
+    def test_a_kill_is_a_loss_although_the_launcher_gives_an_error_of_its_own(self):
+        job = self.start(1)
+        self.signal_rank(signal.SIGKILL)
+        self.await_restart(job)
+        self.finish(job)
+
+    def test_a_crash_is_not_repeated(self):
+        job = self.start()
+        self.signal_rank(signal.SIGABRT)
+        job.await_line("the job has ended")
+        self.stop_file.touch()
+        status, output = job.finish()
+        self.assertEqual((status, output.count("launched")), (128 + signal.SIGABRT, 1), output)
+
+    def test_a_signal_between_two_launches_stops_the_job(self):
+        job = self.start("", "--stop-on", "USR1")
+        (self.folder / "hold").touch()
+        self.signal_rank(signal.SIGKILL)
+        job.await_line("launched")
+        job.process.send_signal(signal.SIGUSR1)
+        (self.folder / "hold").unlink()
+        eventually(job.process.poll, "it had stopped")
+        self.assertEqual(job.finish()[0], 75, job.output)
+
+    def test_each_dead_node_of_its_host_is_started_again(self):
+        job = self.start()
+        for node in 4, 3:
+            dead = node_pid(self.dir, node)
+            os.kill(dead, signal.SIGKILL)
+            pid_file = self.dir / f"node-{node}" / "pid"
+            eventually(lambda: pid_file.read_text().strip() not in ("", str(dead)), "the node ran again")
+        self.finish(job)
+
+
+if __name__ == "__main__":
+    unittest.main()

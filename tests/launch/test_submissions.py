@@ -1,0 +1,179 @@
+"""One submission is one job, however often Slurm or systemd starts it. Slurm's commands are stand-ins."""
+
+import os
+import shutil
+import signal
+import unittest
+from pathlib import Path
+
+from jobs import STEPPER, JobTest, rank_pid, steps
+from test_slurm import SlurmTest
+from user import FDSM, Background, attempt, run
+
+
+class BatchTest(SlurmTest):
+    def setUp(self):
+        super().setUp()
+        (self.folder / "bin").mkdir()
+        for name in "squeue", "scontrol":
+            (self.folder / "bin" / name).symlink_to(Path(__file__).with_name("slurm_control"))
+        self.slurm_says()
+
+    def slurm_says(self, **fields):
+        fields = {"JobState": "RUNNING", "Restarts": 0, "TimeLimit": "10:00:00", "StartTime": 5} | fields
+        (self.folder / "draft").write_text(" ".join(f"{name}={value}" for name, value in fields.items()))
+        (self.folder / "draft").rename(self.folder / "job")
+
+    def start(self, options="", job=7, redirect="", **variables):
+        slurm = {"SLURM_JOB_ID": str(job), "SLURM_CLUSTER_NAME": "test"} | variables
+        batch = f"fdsm batch --size 16M --dir run {options} 1 ./model {redirect}"
+        # In a session of its own, so that a signal from here comes from outside the job.
+        return self.submit({1: 1}, f"setsid env PATH=$PWD/bin:$PATH SLURM_TASK_PID=$$ {batch}", **slurm)
+
+    def member(self, index, options=""):
+        array = {"SLURM_ARRAY_JOB_ID": "7", "SLURM_ARRAY_TASK_MIN": "1", "SLURM_ARRAY_TASK_ID": str(index)}
+        return self.start(f"--chain {options}", 7 + index, **array)
+
+    def requeued(self, options="", **more):
+        self.slurm_says(Restarts=1)
+        return self.start(options, SLURM_RESTART_COUNT="1", **more)
+
+    def signal_launcher(self, job, number=signal.SIGTERM):
+        """Returns the last step that was saved."""
+        job.await_line("passed")
+        os.kill(steps("has pid", job.output)[0], number)
+        return max(steps("passed", job.finish()[1]))
+
+    def assert_goes_on(self, saved, job):
+        self.assertGreaterEqual(steps("begins", self.finish(job))[0], saved)
+
+    def assert_runs_nothing(self, status, words, job):
+        self.stop_file.touch()
+        ended, output = job.finish()
+        self.stop_file.unlink()
+        self.assertEqual((ended, words in output, "begins" in output), (status, True, False), output)
+
+    def clean_disks(self):
+        shutil.rmtree(self.folder / "run")
+
+    def assert_requeues(self, count):
+        (self.folder / "requeues").touch()
+        self.assertEqual((self.folder / "requeues").read_text().split(), ["7"] * count)
+
+
+class Submissions(BatchTest):
+    def test_another_standard_input_is_another_experiment(self):
+        for name in "ab":
+            (self.folder / name).write_text(name)
+        saved = self.signal_launcher(self.start(redirect="<a"))
+        self.assert_runs_nothing(1, "standard input", self.start(job=8, redirect="<b"))
+        self.assert_runs_nothing(1, "standard input", self.requeued(redirect="<b"))
+        self.assert_goes_on(saved, self.start(job=9, redirect="<a"))
+
+    def test_a_chain_erases_once_and_does_not_run_its_finished_job_again(self):
+        saved = self.signal_launcher(self.member(1, "--fresh"))
+        self.assert_goes_on(saved, self.member(2, "--fresh"))
+        self.clean_disks()
+        self.assert_runs_nothing(0, "has finished", self.member(3, "--fresh"))
+
+    def test_a_requeue_does_not_run_a_finished_job_again(self):
+        self.finish(self.start())
+        self.clean_disks()
+        self.assert_runs_nothing(0, "has finished", self.requeued())
+
+    def test_fresh_does_not_start_over_where_a_requeue_finds_none_of_its_work(self):
+        self.signal_launcher(self.start("--fresh"))
+        self.clean_disks()
+        self.assert_runs_nothing(1, "unfinished", self.requeued("--fresh"))
+
+    def test_the_submitting_jobs_count_of_requeues_is_not_taken_for_this_ones(self):
+        saved = self.signal_launcher(self.start("--fresh", SLURM_RESTART_COUNT="1"))
+        self.assert_goes_on(saved, self.requeued("--fresh"))
+
+    def stop(self, job):
+        job.await_line("passed")
+        run(FDSM, "stop", "--dir", self.folder / "run")
+        self.assertEqual(job.finish()[0], 75)
+        return max(steps("passed", job.output))
+
+    def test_a_stop_ends_a_chain_and_the_next_submission_goes_on(self):
+        saved = self.stop(self.member(1))
+        self.assert_runs_nothing(75, "`fdsm stop` was given", self.member(2))
+        self.assert_goes_on(saved, self.start(job=20))
+
+    def test_a_stop_outlasts_a_requeue_that_the_script_has_not_lived_to_note(self):
+        self.stop(self.start("--continue"))
+        for note in self.folder.glob("home/fdsm/.fdsm-batch-*"):
+            note.unlink()
+        self.assert_runs_nothing(75, "`fdsm stop` was given", self.requeued("--continue"))
+        self.assert_requeues(0)
+
+
+class Requeues(BatchTest):
+    def test_a_warning_long_before_the_limit_requeues_whatever_squeues_defaults_are(self):
+        self.signal_launcher(self.start("--stop-on USR1", SQUEUE_PARTITION="other"), signal.SIGUSR1)
+        self.assert_requeues(1)
+
+    def test_the_requeue_is_repeated_until_the_controller_is_back(self):
+        job = self.start("--stop-on USR1")
+        job.await_line("passed")
+        (self.folder / "down").touch()
+        os.kill(steps("has pid", job.output)[0], signal.SIGUSR1)
+        job.await_line("Slurm has yet to requeue it")
+        (self.folder / "down").unlink()
+        self.assertEqual(job.finish()[0], 75)
+        self.assert_requeues(1)
+
+    def test_launchers_that_are_told_to_end_are_requeued_only_for_a_preemption(self):
+        self.signal_launcher(self.start())
+        self.assert_requeues(0)
+        self.slurm_says(PreemptTime=6)
+        self.signal_launcher(self.start())
+        self.assert_requeues(1)
+
+    def test_a_shutdown_of_the_scripts_host_requeues_and_a_cancellation_does_not(self):
+        for state, count in ("COMPLETING", 0), ("RUNNING", 1):
+            self.slurm_says(JobState=state)
+            job = self.start()
+            job.await_line("passed")
+            job.process.terminate()
+            self.signal_launcher(job)
+            self.assert_requeues(count)
+
+    def test_requeues_that_save_no_step_are_bounded(self):
+        idle = "[ -e idle ] && echo passed 0 && exec sleep 600"
+        self.use_model(f'sh -c "{idle}; exec {STEPPER} {self.stop_file}"')
+        self.signal_launcher(self.start())
+        (self.folder / "idle").touch()
+        for restarts in range(1, 6):
+            self.slurm_says(Restarts=restarts, TimeLimit="1:00")
+            job = self.start("--stop-before 2m", SLURM_RESTART_COUNT=str(restarts))
+            for words in "passed", "time limit":
+                if words not in job.output:
+                    job.await_line(words)
+            os.kill(rank_pid(self.folder / "run", 0), signal.SIGKILL)
+            self.assertEqual(job.finish()[0], 75, job.output)
+        self.assertIn("its last 5 starts have saved no new step", job.output)
+        self.assert_requeues(4)
+
+    def test_sruns_defaults_do_not_divert_a_launchers_news(self):
+        self.finish(self.start(SLURM_STDERRMODE="errors"))
+
+
+class Units(JobTest):
+    def test_a_script_erases_in_only_one_start_of_its_unit(self):
+        def script(start, option):
+            unit = "setsid", "env", f"INVOCATION_ID={start}", "SYSTEMD_EXEC_PID=1"
+            return *unit, *self.command(1, option), STEPPER, self.stop_file
+
+        for _ in range(2):
+            with Background(*script("first", "--fresh")) as job:
+                job.await_line("passed")
+                self.assertEqual(steps("begins", job.output), [0])
+        self.stop_file.touch()
+        self.assert_fails(1, "systemd has started this unit again", *script("second", "--fresh"))
+        self.assertIn("resuming from the checkpoint", attempt(*script("second", "--continue"))[1])
+
+
+if __name__ == "__main__":
+    unittest.main()
