@@ -1,5 +1,5 @@
-add_library(fdsm_archive_files STATIC catalogue.cpp claim.cpp copy.cpp part.cpp)
-target_link_libraries(fdsm_archive_files PUBLIC fdsm_system fmt::fmt Threads::Threads
+add_library(fdsm_archive_files STATIC catalogue.cpp claim.cpp copy.cpp part.cpp place.cpp succession.cpp sweeping.cpp)
+target_link_libraries(fdsm_archive_files PUBLIC fdsm_record fdsm_system fmt::fmt Threads::Threads
                       PRIVATE fdsm_config nlohmann_json::nlohmann_json ZLIB::ZLIB)
 fdsm_unity(fdsm_archive_files)
 
@@ -8,5 +8,5 @@ target_link_libraries(fdsm_archive PUBLIC fdsm_archive_files fdsm_job PRIVATE fd
 fdsm_unity(fdsm_archive)
 
 add_executable(fdsm-unarchive unarchive.cpp)
-target_link_libraries(fdsm-unarchive PRIVATE fdsm_archive_files fdsm_config fdsm)
+target_link_libraries(fdsm-unarchive PRIVATE fdsm_archive_files fdsm_config fdsm_job fdsm)
 install(TARGETS fdsm-unarchive)

@@ -1,5 +1,6 @@
 #include "archive/archivist.h"
 
+#include "dump/versions.h"
 #include "job/presence.h"
 #include "record/placement.h"
 
@@ -23,7 +24,7 @@ Archivist::Archivist(Post post, Terms terms, const job::JobRecord& record, std::
     : post_(std::move(post)),
       terms_(std::move(terms)),
       first_checkpoint_(record.checkpoint),
-      copier_(post_, terms_, std::move(claim)) {
+      copier_(post_, terms_, record, std::move(claim)) {
   thread_ = std::async(std::launch::async, [this] {
     copy_now_and_then();
     see_to_last_copy();
@@ -36,11 +37,14 @@ Archivist::~Archivist() {
   for (thread_.wait_for(200ms); !ends_within(thread_, 5ms);) line_.interrupt();
 }
 
-void Archivist::finish(const job::JobRecord& record, const std::function<bool()>& interrupted) {
-  if (!record.has_checkpoint || record.filling != 0) return;
+bool Archivist::finish(const job::JobRecord& record, const std::function<bool()>& interrupted) {
+  if (record.state == job::State::finished && !has_own_checkpoint(record))
+    post_.say("the job's result is not in the archive, since it took no checkpoint");
+  if (!has_own_checkpoint(record) || record.filling != 0) return false;
   end_ = record;
   enter(Phase::ended);
   while (!ends_within(thread_, 50ms) && !interrupted()) continue;
+  return all_copied_;
 }
 
 void Archivist::expect_stop() {
@@ -74,6 +78,17 @@ void Archivist::remove_old_copies(Phase phase, Duration spare_time) {
   });
 }
 
+bool Archivist::claim_as_leader() {
+  Connection* connection = line_.get();
+  if (connection == nullptr || !take_lock(*connection)) return false;
+  // The next copy tries again, and tells of a failure.
+  (void)copier_.claim(*connection, [this](std::uint32_t) {
+    return phase_ == Phase::running ? patience_in_background : Duration{};
+  });
+  line_.drop();
+  return true;
+}
+
 void Archivist::copy_now_and_then() {
   const Copier::Patience patience = [this](std::uint32_t checkpoint) {
     const Phase phase = phase_;
@@ -84,9 +99,11 @@ void Archivist::copy_now_and_then() {
   Duration retry = first_retry;
   std::uint32_t seen = 0;
   bool stop_heeded = false;
+  bool has_claimed = copier_.has_claimed();
   for (Time due = boot_time() + terms_.first_after;
        rest(Phase::running, std::clamp<Duration>(due - boot_time(), 20ms, 1s));) {
     if (boot_time() > stop_overdue_.load() && !std::exchange(stop_heeded, true)) due = boot_time();
+    has_claimed = leads_ && (has_claimed || claim_as_leader());
     Connection* connection = leads_ && boot_time() >= due ? line_.get() : nullptr;
     // Each reader of the record makes the next checkpoint dearer.
     if (connection == nullptr || connection->era().value_or(Era{}).checkpoint == seen) continue;
@@ -111,22 +128,33 @@ void Archivist::copy_now_and_then() {
   }
 }
 
-bool Archivist::try_last_copy(Connection& connection, int tries_left) {
-  if (!has_own_checkpoint(end_)) return true;
+bool Archivist::checkpoint_is_result(Connection& connection) const {
+  if (end_.state != job::State::finished) return false;
+  const Result<bool> written =
+      dump::written_since({connection, std::chrono::ceil<Timeout>(terms_.patience)}, end_.checkpoint, {});
+  if (written == false) return true;
+  post_.say(
+      fmt::format("the job's result {} in the archive, which has only its checkpoint of step {}. To archive "
+                  "the stores after that, end the program with fdsm_checkpoint",
+                  written ? "is not" : "may not be", end_.step));
+  return false;
+}
+
+std::optional<Task::Kind> Archivist::try_last_copy(Connection& connection, int tries_left) {
   const Result<> made = copier_.copy(connection, end_, Task::Kind::hurry, [this](std::uint32_t checkpoint) {
     return phase_ == Phase::ended && checkpoint == end_.checkpoint ? terms_.patience : Duration{};
   });
   if (made) {
     remove_old_copies(Phase::ended, {});  // Every host waits for this.
-    return true;
+    return checkpoint_is_result(connection) ? Task::Kind::leave_all_copied : Task::Kind::leave;
   }
   const int code = made.error().code;
   if (tries_left > 0 && phase_ == Phase::ended && code != ENOSPC && code != EDQUOT && code != ETIMEDOUT &&
       code != EBUSY)
-    return false;
+    return std::nullopt;
   post_.say(fmt::format("step {} is not in the archive, but only on the hosts' disks: {}", end_.step,
                         made.error().message));
-  return true;
+  return Task::Kind::leave;
 }
 
 // The others need only wait, since their nodes keep the pages. They ask for the lock one after another, in
@@ -142,7 +170,8 @@ void Archivist::see_to_last_copy() {
     Connection* connection = line_.get();
     auto task = connection != nullptr ? read_task(*connection, post_.call_timeout)
                                       : tl::unexpected{Outcome::unavailable};
-    if (task && task->kind == Task::Kind::leave && task->run >= post_.run) return;
+    all_copied_ = task && task->kind == Task::Kind::leave_all_copied && task->run == post_.run;
+    if (task && task->is_last() && task->run >= post_.run) return;
     if (task) served_at = boot_time();
     if (boot_time() - served_at > terms_.patience || boot_time() - news_at > 4 * terms_.patience)
       return post_.say(
@@ -157,9 +186,9 @@ void Archivist::see_to_last_copy() {
     } else if (!take_lock(*connection)) {
       ask_at = boot_time() + std::max<Duration>(turn, post_.call_timeout);
     } else {
-      const bool over =
-          try_last_copy(*connection, --tries_left) &&
-          post_task(*connection, {.kind = Task::Kind::leave, .run = post_.run}, post_.call_timeout);
+      const std::optional<Task::Kind> last = try_last_copy(*connection, --tries_left);
+      all_copied_ = last == Task::Kind::leave_all_copied;
+      const bool over = last && post_task(*connection, {.kind = *last, .run = post_.run}, post_.call_timeout);
       line_.drop();
       if (over) return;
       served_at = news_at = boot_time();

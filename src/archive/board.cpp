@@ -63,7 +63,7 @@ job::Tried<std::uint64_t> post_task(Connection& connection, Task task, Timeout t
     const auto last = read_task(connection, timeout);
     JOB_TRY(last);
     if (last->run == task.run && last->kind == task.kind && last->draft == task.draft) return last->number;
-    if (last->run > task.run || (last->run == task.run && last->kind == Task::Kind::leave))
+    if (last->run > task.run || (last->run == task.run && last->is_last()))
       return job::refuse("the run makes no more copies");
     task.number = last->number + 1;
     const call::Modify swap{

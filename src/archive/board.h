@@ -44,6 +44,7 @@ struct Report {
   std::uint32_t task = 0;
   std::uint32_t pages_seen = 0;
   std::uint32_t pages_stored = 0;
+  std::uint32_t vouched = 0;  ///< The sum of voucher_for() its parts.
   std::uint16_t beat = 0;
   State state = State::writing;
   std::uint8_t error = 0;  ///< The errno, if the file system has failed.
@@ -57,8 +58,9 @@ struct Task {
   enum class Kind : std::uint32_t {
     rest,
     write,
-    hurry,  ///< The same, with no ranks to leave the processors to.
-    leave,  ///< The run makes no more copies.
+    hurry,             ///< The same, with no ranks to leave the processors to.
+    leave,             ///< The run makes no more copies.
+    leave_all_copied,  ///< The same, and the block holds nothing that the archive lacks.
   };
 
   std::uint64_t number = 0;  ///< Rises with each.
@@ -72,6 +74,7 @@ struct Task {
   std::uint16_t scribe_count = 0;
   std::array<NodeId, most_scribes> hosts{};
 
+  [[nodiscard]] bool is_last() const { return kind == Kind::leave || kind == Kind::leave_all_copied; }
   [[nodiscard]] std::span<const NodeId> scribes() const { return std::span{hosts}.first(scribe_count); }
   [[nodiscard]] std::uint32_t parts() const { return std::uint32_t{parts_a_scribe} * scribe_count; }
 };

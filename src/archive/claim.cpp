@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "archive/aside.h"
+#include "archive/sweeping.h"
 #include "system/clock.h"
 #include "system/files.h"
 
@@ -43,12 +44,20 @@ struct Holder {
   [[nodiscard]] std::string text() const {
     return fmt::format("{:020} {} {} {} {}\n", beat, writer.cluster, pid_space, pid, writer.place);
   }
-  [[nodiscard]] static Holder of(const Path& folder) {
-    Holder holder{.beat = 0};
+  /// Empty unless that is a writer's folder, whatever its name.
+  [[nodiscard]] static std::optional<Holder> of(const Path& folder) {
+    Holder holder;
     std::istringstream line{read_file(folder / holder_name).value_or("")};
-    std::getline(line >> holder.beat >> holder.writer.cluster >> holder.pid_space >> holder.pid >> std::ws,
-                 holder.writer.place);
+    if (!(line >> holder.beat >> holder.writer.cluster >> holder.pid_space >> holder.pid))
+      return std::nullopt;
+    std::getline(line >> std::ws, holder.writer.place);
     return holder;
+  }
+  /// Another file system may have been mounted over the one in which it has made that folder.
+  [[nodiscard]] bool holds(const Path& folder) const {
+    const auto found = of(folder);
+    return found && found->writer.cluster == writer.cluster && found->pid_space == pid_space &&
+           found->pid == pid;
   }
   [[nodiscard]] bool surely_gone() const {
     return std::time(nullptr) - beat > seconds_until_dead ||
@@ -56,15 +65,21 @@ struct Holder {
   }
 };
 
-Result<std::uint32_t> last_writer(const Path& archive) {
+/// The highest among the folders that are named like a writer's, and that `count`.
+Result<std::uint32_t> last_number(const Path& archive, const std::function<bool(const Path&)>& counts) {
   return names_in(archive).map([&](const std::vector<std::string>& names) {
     std::uint32_t last = 0;
     for (const std::string& name : names) {
       const auto number = static_cast<std::uint32_t>(std::strtoul(&name[name.find('-') + 1], nullptr, 10));
-      if (archive / name == writer_folder(archive, number)) last = std::max(last, number);
+      if (archive / name == writer_folder(archive, number) && counts(archive / name))
+        last = std::max(last, number);
     }
     return last;
   });
+}
+
+Result<std::uint32_t> last_writer(const Path& archive) {
+  return last_number(archive, [](const Path& folder) { return Holder::of(folder).has_value(); });
 }
 
 tl::unexpected<Error> taken(const Path& archive, std::string_view place = {}) {
@@ -75,9 +90,9 @@ tl::unexpected<Error> taken(const Path& archive, std::string_view place = {}) {
 
 bool shows_life(const Path& folder, const Holder& first) {
   for (const Time due = boot_time() + Claim::time_to_watch; boot_time() < due;) {
-    const Holder now = Holder::of(folder);
-    if (now.surely_gone()) return false;
-    if (now.beat != first.beat) return true;
+    const auto now = Holder::of(folder);
+    if (!now || now->surely_gone()) return false;
+    if (now->beat != first.beat) return true;
     std::this_thread::sleep_for(between_beats / 4);
   }
   return false;
@@ -103,8 +118,8 @@ Result<> depose_earlier_writers(const Path& archive, const Path& own) {
   FDSM_TRY(names);
   for (const std::string& name : *names) {
     const Path other = archive / name;
-    const bool is_writer = (name.starts_with(writer_stem) || name.starts_with(applicant_stem)) &&
-                           ::access((other / holder_name).c_str(), F_OK) == 0;
+    const bool is_writer =
+        (name.starts_with(writer_stem) || name.starts_with(applicant_stem)) && Holder::of(other);
     if (is_writer && other != own && ::rename(other.c_str(), (own / name).c_str()) != 0 && errno != ENOENT)
       return fail_errno("cannot remove " + other.string());
   }
@@ -113,41 +128,43 @@ Result<> depose_earlier_writers(const Path& archive, const Path& own) {
 
 void sweep_folder(const Path& folder) {
   for (const std::string& name : names_in(folder).value_or(std::vector<std::string>{})) {
-    // A call that has hung may yet try to publish it.
-    const Path gone = (folder / name).replace_extension("gone");
-    if (std::error_code ignored; name != holder_name && ::rename((folder / name).c_str(), gone.c_str()) == 0)
-      fs::remove_all(gone, ignored);
+    if (name != holder_name) remove_own_files(folder.parent_path(), folder / name);
   }
 }
 
 }  // namespace
 
-Result<std::shared_ptr<Claim>> Claim::take(const Path& archive, const Writer& writer,
+Result<std::shared_ptr<Claim>> Claim::take(const Place& place, const Writer& writer,
                                            const std::function<Result<>()>& may_follow) {
-  if (std::error_code ignored; !fs::is_directory(archive, ignored)) FDSM_TRY(make_private_folder(archive));
+  FDSM_TRY(place.make());
+  const Path& archive = place.folder;
   const auto last = last_writer(archive);
   FDSM_TRY(last);
+  const auto users = last_number(archive, [](const Path& folder) { return !Holder::of(folder); });
+  FDSM_TRY(users);
   const Path before = writer_folder(archive, *last);
-  if (const Holder holder = Holder::of(before); holder.writer.cluster != writer.cluster) {
-    if (shows_life(before, holder)) return taken(archive, holder.writer.place);
+  const auto holder = Holder::of(before);
+  if (!holder || holder->writer.cluster != writer.cluster) {
+    if (holder && shows_life(before, *holder)) return taken(archive, holder->writer.place);
     FDSM_TRY(may_follow());
   }
-  sweep_folder(before);  // Its draft may have filled the file system.
-  FDSM_TRY(become_writer(archive, *last + 1, writer));
-  auto claim = std::make_shared<Claim>(archive, *last + 1, writer);
+  if (holder) sweep_folder(before);  // Its draft may have filled the file system.
+  const std::uint32_t number = std::max(*last, *users) + 1;
+  FDSM_TRY(become_writer(archive, number, writer));
+  auto claim = std::make_shared<Claim>(archive, number, writer);
   FDSM_TRY(depose_earlier_writers(archive, writer_folder(archive, claim->number_)));
   return claim;
 }
 
 Claim::Claim(Path archive, std::uint32_t number, Writer writer)
-    : archive_(std::move(archive)), number_(number) {
-  beating_ = run_aside([note = writer_folder(archive_, number_) / holder_name,
-                        holder = Holder{.writer = std::move(writer)},
+    : archive_(std::move(archive)), number_(number), writer_(std::move(writer)) {
+  beating_ = run_aside([folder = writer_folder(archive_, number_), holder = Holder{.writer = writer_},
                         dismissed = dismissal_.get_future()]() mutable {
     while (holder.beat != 0) {
       holder.beat = ends_within(dismissed, between_beats) ? 0 : std::time(nullptr);
+      if (!holder.holds(folder)) continue;
       // In place, which needs no room. NFS shows it to other hosts once the file is closed.
-      const Fd file{::open(note.c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW)};
+      const Fd file{::open((folder / holder_name).c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW)};
       const std::string text = holder.text();
       [[maybe_unused]] const ssize_t written = ::write(file.get(), text.data(), text.size());
     }
@@ -159,7 +176,10 @@ Claim::~Claim() {
   beating_.wait_for(time_to_let_go);
 }
 
-bool Claim::held() const { return last_writer(archive_) == number_; }
+bool Claim::held() const {
+  return last_writer(archive_) == number_ &&
+         Holder{.writer = writer_}.holds(writer_folder(archive_, number_));
+}
 
 Path Claim::draft(const Path& archive, std::uint32_t number, std::uint64_t name) {
   return writer_folder(archive, number) / fmt::format("draft-{}", name);
@@ -177,12 +197,21 @@ Result<> Claim::publish(const Path& draft, std::uint64_t step) const {
   return {};
 }
 
+Result<> Claim::rewrite_manifest(const Copy& copy) const {
+  const Path next = writer_folder(archive_, number_) / manifest_name;
+  const Path file = copy.folder / manifest_name;
+  FDSM_TRY(write_new_file(next, copy.manifest.text()));
+  if (::rename(next.c_str(), file.c_str()) != 0 || !sync_name(file))
+    return fail_errno("cannot write " + file.string());
+  return {};
+}
+
 Result<> Claim::remove(const Copy& copy) const {
+  if (!held()) return taken(archive_);
   const Path gone = writer_folder(archive_, number_) / copy.folder.filename();
   if (::rename(copy.folder.c_str(), gone.c_str()) != 0 || !sync_name(copy.folder))
     return fail_errno("cannot remove " + copy.folder.string());
-  std::error_code left_to_sweep;
-  fs::remove_all(gone, left_to_sweep);
+  remove_own_files(archive_, gone);
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include <future>
 
 #include "archive/copy.h"
+#include "archive/place.h"
 
 namespace fdsm::archive {
 
@@ -23,7 +24,7 @@ class Claim {
 
   /// Makes the archive if need be. `may_follow` is asked if the last writer was another cluster. The error's
   /// code is EBUSY if another job is writing.
-  [[nodiscard]] static Result<std::shared_ptr<Claim>> take(const Path& archive, const Writer& writer,
+  [[nodiscard]] static Result<std::shared_ptr<Claim>> take(const Place& place, const Writer& writer,
                                                            const std::function<Result<>()>& may_follow);
   Claim(Path archive, std::uint32_t number, Writer writer);
   ~Claim();
@@ -38,11 +39,14 @@ class Claim {
   void sweep() const;
   /// Makes a sealed draft the newest copy.
   [[nodiscard]] Result<> publish(const Path& draft, std::uint64_t step) const;
+  /// Replaces the copy's manifest at one stroke.
+  [[nodiscard]] Result<> rewrite_manifest(const Copy& copy) const;
   [[nodiscard]] Result<> remove(const Copy& copy) const;
 
  private:
   Path archive_;
   std::uint32_t number_;
+  Writer writer_;
   std::promise<void> dismissal_;
   std::future<void> beating_;
 };

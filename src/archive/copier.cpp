@@ -3,8 +3,10 @@
 #include <random>
 
 #include "archive/catalogue.h"
+#include "archive/succession.h"
 #include "arrays/connected.h"
 #include "job/pin.h"
+#include "record/ancestry.h"
 #include "record/placement.h"
 #include "system/files.h"
 
@@ -16,27 +18,6 @@ using namespace std::chrono_literals;
 constexpr Duration between_looks = 10ms;
 constexpr std::size_t most_parts_a_scribe = 16;
 constexpr int timeouts_until_silent = 4;
-
-/// This job may have been paused, or unable to see the archive, while another had it.
-Result<> check_not_overtaken(const Path& archive, const job::JobRecord& record) {
-  auto copies = copies_in(archive);
-  FDSM_TRY(copies);
-  for (Copy& copy : *copies) {
-    if (copy.open() &&
-        (copy.manifest.lineage != record.lineage || copy.manifest.distance() > record.distance()))
-      return fail(Error{archive.string() + " holds the copies of another job", EBUSY});
-  }
-  return {};
-}
-
-bool holds_already(const Path& archive, const job::JobRecord& record) {
-  auto copies = copies_in(archive).value_or(std::vector<Copy>{});
-  const auto newest = std::ranges::find_if(
-      copies, [&](const Copy& copy) { return !record.at_start || copy.step == record.step; });
-  if (newest == copies.end() || newest->step != record.step || !newest->inspect()) return false;
-  return record.at_start ||
-         (newest->manifest.cluster == record.cluster && newest->manifest.checkpoint == record.checkpoint);
-}
 
 }  // namespace
 
@@ -51,11 +32,13 @@ class Copier::Try {
         patience_(patience),
         task_{.kind = kind, .run = post_.run} {}
 
+  Result<> claim() {
+    return read_record().and_then([this] { return hold_claim(); });
+  }
+
   Result<> run() {
-    FDSM_TRY(read_record());
-    FDSM_TRY(hold_claim());
-    const auto held = on_disk(
-        [archive = post_.archive, record = record_] { return Result<bool>{holds_already(archive, record)}; });
+    FDSM_TRY(claim());
+    const Result<bool> held = is_there_already();
     if (!held || *held) return held.map([](bool) {});
     Result<> made = pin().and_then([this] { return write_draft(); });
     release();
@@ -79,12 +62,18 @@ class Copier::Try {
     return {};
   }
 
+  /// For long work on_disk(), to show that it has not hung.
+  [[nodiscard]] std::function<void(std::uint64_t)> sign_of_life() const {
+    return [answers = answers_](std::uint64_t) { *answers = true; };
+  }
+
   template <class Work>
   auto on_disk(Work work) -> decltype(work()) {
-    const Time began = boot_time();
+    Time began = boot_time();
     copier_.hung_since_ = std::min(copier_.hung_since_, began);
     auto result = run_aside(std::move(work));
     while (!ends_within(result, between_looks)) {
+      if (answers_->exchange(false)) copier_.hung_since_ = began = boot_time();
       // An archive that has hung for long gets only a short chance to show that it is back.
       const bool had_its_chance = boot_time() - began > until_hang_is_told;
       FDSM_TRY(check_patience(had_its_chance ? copier_.hung_since_ : began,
@@ -107,19 +96,36 @@ class Copier::Try {
 
   Result<> read_record() {
     return in_cluster([this] { return job::read_record(connection_, timeout_); })
-        .map([this](const job::JobRecord& now) { record_ = now; });
+        .map([this](const job::JobRecord& now) { copier_.known_ = record_ = now; });
   }
 
   Result<> hold_claim() {
-    return on_disk([claim = copier_.claim_, archive = post_.archive, writer = copier_.terms_.writer,
-                    record = record_] {
-             auto held = claim && claim->held() ? claim : Claim::take(archive, writer, [&] {
-               return check_not_overtaken(archive, record);
+    if (record_.run != post_.run) return fail("another command has taken the block");
+    return on_disk([claim = copier_.claim_, place = Place{post_.archive, copier_.terms_.mount_note},
+                    writer = copier_.terms_.writer, record = record_, progress = sign_of_life()] {
+             auto held = claim && claim->held() ? claim : Claim::take(place, writer, [&] {
+               return find_predecessor(place.folder, record, progress).map([](const auto&) {});
              });
              if (held) (*held)->sweep();
              return held;
            })
         .map([this](std::shared_ptr<Claim> held) { copier_.claim_ = std::move(held); });
+  }
+
+  /// If so, that copy learns what has become of its job.
+  Result<bool> is_there_already() {
+    return on_disk([claim = copier_.claim_, archive = post_.archive, record = record_,
+                    progress = sign_of_life(),
+                    is_new = copier_.copied_ == record_.checkpoint]() -> Result<bool> {
+      auto found = find_predecessor(archive, record, progress);
+      FDSM_TRY(found);
+      std::optional<Copy>& copy = *found;
+      if (!copy || !job::have_same_checkpoint(record, copy->manifest.record)) return false;
+      if (!(is_new ? copy->inspect() : copy->verify(progress))) return false;
+      if (record.active() || record.job_id != copy->manifest.record.job_id) return true;
+      copy->manifest.record = record_for_copy(record);
+      return claim->rewrite_manifest(*copy).map([] { return true; });
+    });
   }
 
   Result<> pin() {
@@ -140,7 +146,7 @@ class Copier::Try {
       });
     });
     FDSM_TRY(pinned);
-    record_ = *pinned;
+    copier_.known_ = record_ = *pinned;
     if (record_.run != post_.run || record_.loading() || record_.pinned.checkpoint != record_.checkpoint)
       return fail("another command has taken the block");
     task_.pin = record_.pinned;
@@ -177,7 +183,7 @@ class Copier::Try {
     task_.draft = std::random_device{}();
     draft_ = Claim::draft(post_.archive, task_.claim, task_.draft);
     FDSM_TRY(on_disk([draft = draft_] {
-      return ::mkdir(draft.c_str(), 0777) == 0 ? Result<>{} : fail_errno("cannot make " + draft.string());
+      return ::mkdir(draft.c_str(), 0775) == 0 ? Result<>{} : fail_errno("cannot make " + draft.string());
     }));
     return in_cluster([this] { return post_task(connection_, task_, timeout_); })
         .map([this](std::uint64_t number) { task_.number = number; });
@@ -239,6 +245,7 @@ class Copier::Try {
       FDSM_TRY(reports);
       std::uint64_t seen = 0;
       std::uint64_t stored = 0;
+      vouched_ = 0;
       std::vector<std::size_t> busy;
       Result<> all_well;
       for (std::size_t place = 0; place < task_.scribe_count; ++place) {
@@ -248,6 +255,7 @@ class Copier::Try {
         if (Result<> its = check_scribe(place, report, heard_at[place]); !its) all_well = std::move(its);
         seen += report.pages_seen;
         stored += report.pages_stored;
+        vouched_ += report.vouched;
         if (report.state == Report::State::writing) busy.push_back(place);
       }
       FDSM_TRY(all_well);
@@ -272,30 +280,22 @@ class Copier::Try {
   Result<> publish() {
     std::uint64_t named_bytes = 0;
     for (const Listed& listed : arrays_) named_bytes = std::max(named_bytes, arrays::end_of(listed.array));
-    Manifest manifest{
-        .step = record_.step,
-        .time = std::time(nullptr),
-        .block_bytes = connection_.layout().block_pages() * page_size,
-        .used_bytes = named_bytes,
-        .command = record_.command.get(),
-        .job = {record_.command_digest, record_.program_digest, record_.surroundings, record_.restores},
-        .ranks = record_.ranks,
-        .lineage = record_.lineage,
-        .origin = record_.origin,
-        .batch_job = record_.erasures.batch_job,
-        .cluster = record_.cluster,
-        .checkpoint = record_.checkpoint,
-        .steps_before = record_.steps_before};
+    Manifest manifest{.step = record_.step,
+                      .time = std::time(nullptr),
+                      .block_bytes = connection_.layout().block_pages() * page_size,
+                      .used_bytes = named_bytes,
+                      .record = record_for_copy(record_)};
     const auto bytes =
         on_disk([claim = copier_.claim_, archive = post_.archive, draft = draft_, parts = task_.parts(),
-                 catalogue = write_catalogue(arrays_), manifest]() mutable {
-          return seal_draft(draft, parts, catalogue, manifest)
+                 vouched = vouched_, catalogue = write_catalogue(arrays_), manifest]() mutable {
+          return seal_draft(draft, parts, vouched, catalogue, manifest)
               .and_then([&] { return claim->publish(draft, manifest.step); })
               .map([&] { note_pruning_due(archive); })
               .map([&] { return manifest.stored_bytes(); });
         });
     FDSM_TRY(bytes);
     copier_.excused_.reset();
+    copier_.copied_ = record_.checkpoint;
     if (!copier_.terms_.quiet)
       post_.say(fmt::format("archived step {}: {}", record_.step, progress_.of(*bytes)));
     return {};
@@ -312,13 +312,19 @@ class Copier::Try {
   job::JobRecord record_;
   Path draft_;
   std::vector<Listed> arrays_;
+  std::uint32_t vouched_ = 0;
   Progress progress_;
+  std::shared_ptr<std::atomic<bool>> answers_ = std::make_shared<std::atomic<bool>>();
   bool hang_told_ = false;
 };
 
 Result<> Copier::copy(Connection& connection, const job::JobRecord& record, Task::Kind kind,
                       const Patience& patience) {
   return Try{*this, connection, record, kind, patience}.run();
+}
+
+Result<> Copier::claim(Connection& connection, const Patience& patience) {
+  return Try{*this, connection, known_, Task::Kind::rest, patience}.claim();
 }
 
 }  // namespace fdsm::archive

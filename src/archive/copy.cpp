@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "record/ancestry.h"
+#include "record/encoding.h"
 #include "system/files.h"
 #include "system/parallel.h"
 
@@ -12,16 +15,12 @@ namespace fdsm::archive {
 
 // NOLINTBEGIN(misc-use-internal-linkage): the library finds them by their arguments' namespace.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seal, bytes, checksum)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobName, command_digest, program_digest, surroundings, restores)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, step, time, block_bytes, used_bytes, command, job, ranks,
-                                   lineage, origin, batch_job, cluster, checkpoint, steps_before, arrays,
-                                   parts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, step, time, block_bytes, used_bytes, arrays, parts)
 // NOLINTEND(misc-use-internal-linkage)
 
 namespace {
 
 constexpr int archive_format = 1;
-constexpr const char* manifest_name = "manifest";
 constexpr const char* catalogue_name = "arrays.json";
 constexpr std::size_t files_at_once = 8;
 
@@ -48,7 +47,66 @@ Result<> check_size(const Path& file, const Seal& seal) {
                           size < seal.bytes ? "cut short" : "too long", size, seal.bytes));
 }
 
+std::string in_hex(const job::JobRecord& record) {
+  const auto page = job::encode(record);
+  std::string bytes{reinterpret_cast<const char*>(page.data()), page.size()};
+  return boost::algorithm::hex_lower(bytes.erase(bytes.find_last_not_of('\0') + 1));
+}
+
+/// The record's fields that also have keys of their own. The first manifests had only those.
+void for_each_key(auto& record, const auto& visit) {
+  visit("/job/command_digest", record.last_job.command_digest);
+  visit("/job/program_digest", record.last_job.program_digest);
+  visit("/job/surroundings", record.surroundings);
+  visit("/job/restores", record.restores);
+  visit("/ranks", record.last_job.ranks);
+  visit("/lineage", record.lineage);
+  visit("/origin", record.origin);
+  visit("/batch_job", record.erasures.batch_job);
+  visit("/cluster", record.cluster);
+  visit("/checkpoint", record.checkpoint);
+  visit("/steps_before", record.steps_before);
+}
+
+job::JobRecord record_from_keys(const nlohmann::json& json) {
+  job::JobRecord record{
+      .revision = 1, .erasures = {.count = 1}, .has_checkpoint = true, .step = json.at("step")};
+  for_each_key(record, [&](const char* key, auto& field) {
+    json.at(nlohmann::json::json_pointer{key}).get_to(field);
+  });
+  record.command.set(json.at("command").get<std::string>());
+  job::infer_ancestry(record);
+  return record_for_copy(record);
+}
+
+std::optional<job::JobRecord> record_in(const nlohmann::json& json) {
+  if (!json.contains("record")) return record_from_keys(json);
+  std::string page = boost::algorithm::unhex(json.at("record").get<std::string>());
+  page.resize(page_size);
+  return job::decode(std::as_bytes(std::span{page}).first<page_size>());
+}
+
 }  // namespace
+
+job::JobRecord record_for_copy(job::JobRecord record) {
+  record.launchers = record.usable = record.placed = record.drained = record.slow = {};
+  record.restarts.clear();
+  const bool held = record.restores && !record.last_job.finished;
+  record.block = {.now = held ? Block::held : Block::settled};
+  record.contents = held                       ? job::Contents::mid_step
+                    : record.last_job.finished ? job::Contents::whole
+                                               : job::Contents::unrestored;
+  return record;
+}
+
+std::string Manifest::text() const {
+  nlohmann::json json = *this;
+  json["format"] = archive_format;
+  json["command"] = record.command.get();
+  for_each_key(record, [&](const char* key, auto field) { json[nlohmann::json::json_pointer{key}] = field; });
+  json["record"] = in_hex(record);
+  return with_checksum(json.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
+}
 
 std::uint64_t Manifest::stored_bytes() const {
   return std::transform_reduce(parts.begin(), parts.end(), arrays.bytes, std::plus{},
@@ -63,10 +121,11 @@ Result<> Copy::open() {
   if (*text != with_checksum(line)) return fail(file + " fails its checksum");
   try {
     const auto json = nlohmann::json::parse(line);
-    if (json.at("format") != archive_format)
-      return fail(Error{file + " was written by a later version of fdsm", ENOTSUP});
+    const auto record = json.at("format") == archive_format ? record_in(json) : std::nullopt;
+    if (!record) return fail(Error{file + " was written by a later version of fdsm", ENOTSUP});
     json.get_to(manifest);
-  } catch (const nlohmann::json::exception&) {
+    manifest.record = *record;
+  } catch (const std::exception&) {
     return fail(file + " is not a manifest");
   }
   if (manifest.step == step && !manifest.parts.empty()) return {};
@@ -117,9 +176,12 @@ Result<std::string> Copy::catalogue() const {
 }
 
 std::string Copy::describe(const Error& damage) const {
-  return fmt::format("the copy of step {} {}: {}", step,
-                     damage.code == ENOTSUP || damage.code == EACCES ? "cannot be read" : "is damaged",
+  return fmt::format("the copy of step {} {}: {}", step, is_damage(damage) ? "is damaged" : "cannot be read",
                      damage.message);
+}
+
+bool is_damage(const Error& failure) {
+  return std::ranges::count(std::array{0, ENOENT, ENOTDIR, EISDIR, EIO, EBADMSG, EUCLEAN}, failure.code) != 0;
 }
 
 std::string name_of_copy(std::uint32_t number, std::uint64_t step) {
@@ -151,7 +213,13 @@ Result<std::vector<Copy>> copies_in(const Path& archive) {
   return copies;
 }
 
-Result<> seal_draft(const Path& draft, std::size_t parts, std::string_view catalogue, Manifest& manifest) {
+std::uint32_t voucher_for(std::size_t part, const Seal& seal) {
+  const std::array<std::uint64_t, 3> words{part, seal.bytes, seal.checksum};
+  return checksum_of(std::as_bytes(std::span{words}));
+}
+
+Result<> seal_draft(const Path& draft, std::size_t parts, std::uint32_t vouched, std::string_view catalogue,
+                    Manifest& manifest) {
   manifest.arrays = seal_of(catalogue);
   manifest.parts.resize(parts);
   std::mutex mutex;
@@ -166,11 +234,10 @@ Result<> seal_draft(const Path& draft, std::size_t parts, std::string_view catal
       manifest.used_bytes = std::max(manifest.used_bytes, (last.first_page + pages) * page_size);
     });
   }));
-  nlohmann::json json = manifest;
-  json["format"] = archive_format;
+  for (std::size_t index = 0; index < parts; ++index) vouched -= voucher_for(index, manifest.parts[index]);
+  if (vouched != 0) return fail("a part in " + draft.string() + " is not as it was written");
   FDSM_TRY(write_new_file(draft / catalogue_name, catalogue));
-  FDSM_TRY(write_new_file(draft / manifest_name,
-                          with_checksum(json.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace))));
+  FDSM_TRY(write_new_file(draft / manifest_name, manifest.text()));
   return sync_name(draft / manifest_name) ? Result<>{} : fail_errno("cannot write " + draft.string());
 }
 

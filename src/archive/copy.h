@@ -5,38 +5,27 @@
 #include <stop_token>
 
 #include "archive/part.h"
+#include "record/record.h"
 
 namespace fdsm::archive {
-
-/// As in the job record.
-struct JobName {
-  std::uint64_t command_digest = 0;
-  std::uint64_t program_digest = 0;
-  std::uint32_t surroundings = 0;
-  bool restores = false;
-  bool operator==(const JobName&) const = default;
-};
 
 struct Manifest {
   std::uint64_t step = 0;
   std::int64_t time = 0;  ///< In seconds since 1970.
   std::uint64_t block_bytes = 0;
   std::uint64_t used_bytes = 0;  ///< To the end of the last array or stored page.
-  std::string command;
-  JobName job;
-  std::uint32_t ranks = 0;  ///< These seven are as in the job record too.
-  std::uint64_t lineage = 0;
-  std::uint64_t origin = 0;
-  std::uint64_t batch_job = 0;
-  std::uint64_t cluster = 0;
-  std::uint32_t checkpoint = 0;
-  std::uint64_t steps_before = 0;
+  job::JobRecord record;         ///< See record_for_copy().
   Seal arrays;
   std::vector<Seal> parts;
 
   [[nodiscard]] std::uint64_t stored_bytes() const;
-  [[nodiscard]] std::uint64_t distance() const { return steps_before + step; }
+  /// As its file has it.
+  [[nodiscard]] std::string text() const;
 };
+
+/// The record of a folder that holds that one's checkpoint and nothing else. So a copy is judged as a folder
+/// is.
+[[nodiscard]] job::JobRecord record_for_copy(job::JobRecord record);
 
 struct Copy {
   Path folder;
@@ -57,14 +46,21 @@ struct Copy {
   [[nodiscard]] std::string describe(const Error& damage) const;
 };
 
+/// Otherwise that failure does not show that anything is wrong with the copy.
+[[nodiscard]] bool is_damage(const Error& failure);
+
+inline constexpr const char* manifest_name = "manifest";
 [[nodiscard]] std::string name_of_copy(std::uint32_t number, std::uint64_t step);
 [[nodiscard]] std::string name_of_part(std::size_t index);
 /// The entries of a folder. There are none if it does not exist.
 [[nodiscard]] Result<std::vector<std::string>> names_in(const Path& folder);
 /// Newest first, and not opened.
 [[nodiscard]] Result<std::vector<Copy>> copies_in(const Path& archive);
-/// For a folder with that many whole parts. Fills in the manifest's seals and `used_bytes`, and syncs all.
-[[nodiscard]] Result<> seal_draft(const Path& draft, std::size_t parts, std::string_view catalogue,
-                                  Manifest& manifest);
+/// Their sum vouches for all the parts of a copy.
+[[nodiscard]] std::uint32_t voucher_for(std::size_t part, const Seal& seal);
+/// For a folder with that many parts, if they are as their writers have `vouched`. Fills in the manifest's
+/// seals and `used_bytes`, and syncs all.
+[[nodiscard]] Result<> seal_draft(const Path& draft, std::size_t parts, std::uint32_t vouched,
+                                  std::string_view catalogue, Manifest& manifest);
 
 }  // namespace fdsm::archive

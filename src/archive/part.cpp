@@ -24,7 +24,7 @@ Result<> write_at(const Fd& file, const Path& path, std::uint64_t at, std::span<
 }
 
 Result<Fd> create_file(const Path& path) {
-  Fd file{::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666)};
+  Fd file{::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0664)};
   if (!file) return fail_errno("cannot create " + path.string());
   return file;
 }
@@ -72,7 +72,7 @@ Result<> PartWriter::add(Piece piece, std::span<const std::byte> pages) {
   return fail_errno("cannot write " + path_.string());
 }
 
-Result<> PartWriter::finish() {
+Result<Seal> PartWriter::finish() {
   std::ranges::sort(index_, {}, &Piece::first_page);
   const auto index = std::as_bytes(std::span{index_});
   const std::uint64_t count = index_.size();
@@ -82,7 +82,7 @@ Result<> PartWriter::finish() {
   // The job has better uses for the memory.
   ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
   file_.reset();
-  return {};
+  return Seal{end_ + index.size() + sizeof count, checksum_of(index)};
 }
 
 Result<PartReader> PartReader::open(const Path& path) {

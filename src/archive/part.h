@@ -45,7 +45,7 @@ class PartWriter {
   /// `pages` are the piece's present ones. Threads may call it at once.
   [[nodiscard]] Result<> add(Piece piece, std::span<const std::byte> pages);
   /// Writes the index, and syncs.
-  [[nodiscard]] Result<> finish();
+  [[nodiscard]] Result<Seal> finish();
 
  private:
   Path path_;

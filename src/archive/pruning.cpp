@@ -1,6 +1,7 @@
 #include "archive/pruning.h"
 
 #include "archive/aside.h"
+#include "record/ancestry.h"
 #include "system/clock.h"
 #include "system/files.h"
 
@@ -8,6 +9,22 @@ namespace fdsm::archive {
 namespace {
 
 constexpr const char* pruning_note = ".pruning-due";
+
+/// Each copy vouches for those before it, which the record may no longer know.
+void leave_out_strangers(std::vector<Copy>& copies, const job::JobRecord& record) {
+  job::JobRecord oldest = record;
+  std::vector<Copy> own;
+  for (Copy& copy : copies) {
+    Result<> whole = copy.open();
+    const job::JobRecord& its = copy.manifest.record;
+    const bool ancestor = whole && (job::descends_from(record, its) || job::descends_from(oldest, its));
+    if (ancestor) oldest = its;
+    // One that the job has passed over for its damage goes in its turn.
+    if (whole && !ancestor && its.lineage == record.lineage) whole = copy.verify([](std::uint64_t) {});
+    if (ancestor || (!whole && is_damage(whole.error()))) own.push_back(std::move(copy));
+  }
+  copies = std::move(own);
+}
 
 }  // namespace
 
@@ -27,11 +44,13 @@ struct Pruner::Pass {
     return whole.has_value();
   }
 
-  Result<> run(const Path& archive, const Claim& claim, std::size_t keep) {
+  Result<> run(const Path& archive, const Claim& claim, const job::JobRecord& record, std::size_t keep) {
     const Path note = archive / pruning_note;
     if (::access(note.c_str(), F_OK) != 0) return {};
     auto copies = copies_in(archive);
     FDSM_TRY(copies);
+    const std::uint32_t newest = copies->empty() ? 0 : copies->front().number;
+    leave_out_strangers(*copies, record);
     has_surplus = copies->size() > keep;
     for (std::span left{*copies}; left.size() > keep; left = left.subspan(1)) {
       if (keep == 0) {
@@ -44,25 +63,25 @@ struct Pruner::Pass {
     }
     // Copies may have come meanwhile.
     const auto now = copies_in(archive);
-    if (now && (now->empty() || (!copies->empty() && now->front().number == copies->front().number)))
-      ::unlink(note.c_str());
+    if (now && (now->empty() || now->front().number == newest)) ::unlink(note.c_str());
     return {};
   }
 };
 
 void note_pruning_due(const Path& archive) {
-  const Fd note{::open((archive / pruning_note).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0666)};
+  const Fd note{::open((archive / pruning_note).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0664)};
 }
 
 Pruner::~Pruner() {
   if (pass_) pass_->called_off.request_stop();
 }
 
-void Pruner::prune(const std::shared_ptr<Claim>& claim, const std::function<bool()>& waits) {
+void Pruner::prune(const std::shared_ptr<Claim>& claim, const job::JobRecord& record,
+                   const std::function<bool()>& waits) {
   if (!claim || !await_pass(waits)) return;
   pass_ = std::make_shared<Pass>();
-  outcome_ = run_aside([pass = pass_, archive = post_.archive, claim, keep = keep_] {
-    return pass->run(archive, *claim, keep);
+  outcome_ = run_aside([pass = pass_, archive = post_.archive, claim, record, keep = keep_] {
+    return pass->run(archive, *claim, record, keep);
   });
   await_pass(waits);
 }

@@ -14,9 +14,11 @@ class Pruner {
   Pruner(const Pruner&) = delete;
   Pruner& operator=(const Pruner&) = delete;
 
-  /// Removes all that are older than the newest `keep` whole ones, and names the damaged. That goes on in the
-  /// background once `waits` is false. It does nothing with no claim, or if no pruning is due.
-  void prune(const std::shared_ptr<Claim>& claim, const std::function<bool()>& waits);
+  /// Of the copies that have led to the record's checkpoint, removes all that are older than the newest
+  /// `keep` whole ones, and names the damaged. That goes on in the background once `waits` is false. It does
+  /// nothing with no claim, or if no pruning is due.
+  void prune(const std::shared_ptr<Claim>& claim, const job::JobRecord& record,
+             const std::function<bool()>& waits);
 
  private:
   struct Pass;

@@ -24,6 +24,7 @@ struct Scribe::Work {
   std::atomic<bool> called_off = false;
   std::atomic<std::uint32_t> pages_seen = 0;
   std::atomic<std::uint32_t> pages_stored = 0;
+  std::atomic<std::uint32_t> vouched = 0;
   Result<> result;
 
   void note(const Result<>& outcome) {
@@ -79,7 +80,8 @@ struct Scribe::Work {
                   if (!called_off) note(write_shard(cluster, index + turn * task.parts(), part));
                 },
                 task.kind == Task::Kind::hurry ? threads_in_a_hurry : 1);
-    return called_off ? Result<>{} : part.finish();
+    if (called_off) return {};
+    return part.finish().map([&](const Seal& seal) { vouched += voucher_for(index, seal); });
   }
 
   Result<> write_parts(std::size_t place) {
@@ -146,6 +148,7 @@ Report Scribe::look_at_work() {
   ++report_.beat;
   report_.pages_seen = work_->pages_seen;
   report_.pages_stored = work_->pages_stored;
+  report_.vouched = work_->vouched;
   return report_;
 }
 

@@ -7,6 +7,9 @@
 #include "archive/catalogue.h"
 #include "archive/copy.h"
 #include "archive/progress.h"
+#include "job/record.h"
+#include "record/ancestry.h"
+#include "system/environment.h"
 #include "system/text.h"
 
 namespace fdsm::archive {
@@ -20,6 +23,15 @@ void tell(const std::string& line) { fmt::print(stderr, "fdsm: {}\n", printable_
 void check(int code) {
   if (code != FDSM_OK) throw std::runtime_error{fdsm_last_error()};
 }
+
+template <class T>
+T checked(job::Tried<T> answer) {
+  if (!answer) throw std::runtime_error{last_error()};
+  return *std::move(answer);
+}
+
+/// Which earlier copies may stand in for a damaged one.
+enum class Leeway : std::uint8_t { none, same_job, any_job };
 
 /// Tells of a call to the archive that does not return, and in the end fails the load.
 class Watchdog {
@@ -63,15 +75,16 @@ class Loader {
   }
 
   /// False if no copy is whole.
-  bool load(const Path& archive, std::uint32_t number, bool or_older) {
+  bool load(const Path& archive, std::uint32_t number, Leeway leeway) {
     std::vector<Copy> candidates =
-        rank_ == 0 ? watchdog_.watch([&] { return candidates_in(archive, number, or_older); })
+        rank_ == 0 ? watchdog_.watch([&] { return candidates_in(archive, number, leeway); })
                    : std::vector<Copy>{};
     for (std::size_t tried = 0;; ++tried) {
       // The first takes the empty block for step zero, and a later one goes back there.
       check(fdsm_restore(dsm_, nullptr));
       std::array<std::uint64_t, 2> next{};
       if (tried < candidates.size()) next = {candidates[tried].number, candidates[tried].step};
+      if (tried != 0 && tried < candidates.size()) fall_back_to(candidates[tried]);
       check(fdsm_broadcast(dsm_, next.data(), sizeof next, 0));
       if (next[0] == 0) break;
       const auto chosen = static_cast<std::uint32_t>(next[0]);
@@ -80,9 +93,15 @@ class Loader {
     }
     if (rank_ == 0)
       tell(fmt::format("the archive {} has no {} that can be loaded", archive.string(),
-                       or_older ? "copy" : "such copy"));
+                       leeway != Leeway::none ? "copy" : "such copy"));
     check(fdsm_barrier(dsm_));
     return false;
+  }
+
+  /// For when an earlier attempt was lost after its checkpoint.
+  void keep_what_is_loaded() {
+    check(fdsm_restore(dsm_, nullptr));
+    check(fdsm_detach(dsm_));
   }
 
  private:
@@ -91,18 +110,34 @@ class Loader {
     std::vector<std::pair<std::size_t, Piece>> pieces;  ///< With the index of their part.
   };
 
-  static std::vector<Copy> candidates_in(const Path& archive, std::uint32_t number, bool or_older) {
+  static void fall_back_to(const Copy& copy) {
+    const auto connection = Connection::attach(nullptr);
+    if (!connection) throw std::runtime_error{last_error()};
+    const job::JobRecord& its = copy.manifest.record;
+    const job::FallBack event{
+        static_cast<std::uint32_t>(std::stoul(std::string{environment_variable("FDSM_ATTEMPT")})),
+        {copy.number, its.steps_before, its.legs}};
+    // It is refused only if the attempt has ended, and this process with it.
+    checked(job::change_record(*connection, checked(job::read_record(*connection)), event));
+  }
+
+  static std::vector<Copy> candidates_in(const Path& archive, std::uint32_t number, Leeway leeway) {
     auto copies = copies_in(archive);
     if (!copies) throw std::runtime_error{copies.error().message};
     std::vector<Copy> candidates;
     for (Copy& copy : *copies) {
-      if (copy.number > number || (copy.number < number && !or_older)) continue;
+      if (copy.number > number || (copy.number < number && leeway == Leeway::none)) continue;
       if (const Result<> opened = copy.open(); !opened) {
         tell(copy.describe(opened.error()));
-      } else if (candidates.empty() ? copy.number == number
-                                    : copy.manifest.job == candidates[0].manifest.job) {
-        candidates.push_back(std::move(copy));
+        continue;
       }
+      const job::JobRecord& its = copy.manifest.record;
+      if (candidates.empty() ? copy.number != number
+                             : !job::descends_from(candidates.back().manifest.record, its))
+        continue;
+      if (candidates.empty() || leeway == Leeway::any_job ||
+          its.job_id == candidates[0].manifest.record.job_id)
+        candidates.push_back(std::move(copy));
     }
     return candidates;
   }
@@ -210,8 +245,13 @@ int main(int argc, char** argv) try {
     throw std::runtime_error{"this program is only for `fdsm run --archive` to start"};
   const auto has = [&](const char* flag) { return std::count(words.begin() + 4, words.end(), flag) != 0; };
   const auto number = static_cast<std::uint32_t>(std::stoul(words[2]));
-  return fdsm::archive::Loader{fdsm::Duration{std::stoll(words[3])}, has("--quiet")}.load(words[1], number,
-                                                                                          has("--or-older"))
+  using enum fdsm::archive::Leeway;
+  fdsm::archive::Loader loader{fdsm::Duration{std::stoll(words[3])}, has("--quiet")};
+  if (has("--loaded")) return loader.keep_what_is_loaded(), 0;
+  return loader.load(words[1], number,
+                     has("--or-any-older") ? any_job
+                     : has("--or-older")   ? same_job
+                                           : none)
              ? 0
              : 1;
 } catch (const std::exception& error) {

@@ -38,9 +38,10 @@ Result<int> list_copies(const ListingOptions& options) {
       continue;
     }
     const archive::Manifest& manifest = copy.manifest;
+    const std::uint32_t ranks = manifest.record.last_job.ranks;
     fmt::print("{:<10} {:%F %T}  {:>10}  {} rank{} of {}\n", copy.step, fmt::localtime(manifest.time),
-               approximate_size(static_cast<double>(manifest.stored_bytes())), manifest.ranks,
-               manifest.ranks == 1 ? "" : "s", printable(manifest.command));
+               approximate_size(static_cast<double>(manifest.stored_bytes())), ranks, ranks == 1 ? "" : "s",
+               printable(manifest.record.command.get()));
   }
   return status;
 }

@@ -98,6 +98,7 @@ class Loader {
   /// What a partial load does not replace goes into its checkpoint too.
   Result<> check_the_rest() {
     if (record_.erasing()) return fail(std::string{why_not(BlockUse::copy, Block::erasing)});
+    if (record_.filling != 0) return fail(std::string{why_not(BlockUse::copy, Block::filling)});
     if (!options_.step && !options_.array && record_.step != 0) {
       return fail(fmt::format("raw bytes have no step, and the last checkpoint is at step {}; give --step",
                               record_.step));
@@ -153,7 +154,8 @@ class Loader {
       FDSM_TRY(in_words(job::ask(session_.connection(), call::Restore{record_.rewind_due()}, timeout())));
     } else if (options_.restore && !whole_) {
       FDSM_TRY(session_.go_back(record_).map([&](const JobRecord& record) { record_ = record; }));
-    } else if (!record_.has_checkpoint && !record_.loading() && !record_.left_unrestorable()) {
+    } else if (!record_.has_checkpoint && !is_partly_loaded(record_.block.now) &&
+               !record_.left_unrestorable()) {
       // Something to go back to, if this load is cut short.
       FDSM_TRY(checkpoint(0));
       FDSM_TRY(take(job::read_record(session_.connection(), timeout())));

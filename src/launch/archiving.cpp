@@ -2,14 +2,27 @@
 
 #include <random>
 
+#include "archive/succession.h"
 #include "launch/link.h"
 #include "launch/story.h"
+#include "record/ancestry.h"
 #include "record/placement.h"
 
 namespace fdsm::launch {
 namespace {
 
 constexpr Duration time_to_look = std::chrono::seconds{5};
+
+Duration time_to_first_copy(const job::JobRecord& record, const Order& order) {
+  const Duration every = order.archive.every;
+  const auto& newest = order.archived.newest;
+  // The job has work, and no copy: earlier runs may each have been too short for one.
+  const bool has_copy = newest && (newest->manifest.record.job_id == record.job_id ||
+                                   job::have_same_checkpoint(record, newest->manifest.record));
+  if (!has_copy) return record.has_checkpoint && !record.at_start ? Duration{} : every;
+  return every -
+         std::clamp<Duration>(std::chrono::seconds{std::time(nullptr) - newest->manifest.time}, {}, every);
+}
 
 }  // namespace
 
@@ -38,13 +51,12 @@ bool Archiving::prepare(const job::JobRecord& record) {
     claim_due_ =
         std::make_shared<std::atomic<Time>>(boot_time() + archive::Claim::time_to_watch + time_to_look);
     // A checkpoint is erased only for a copy that is known to be whole.
-    const std::uint64_t verify_after =
-        record.starts_from_checkpoint() || record.contents == job::Contents::at_checkpoint ? record.distance()
-                                                                                           : UINT64_MAX;
-    claiming_ = archive::run_aside([options = order_.archive, writer = writer(), due = claim_due_,
-                                    verify_after = record.filling == 0 ? verify_after : UINT64_MAX] {
-      Claimed claimed{archive::Claim::take(options.folder, writer, [] { return Result<>{}; })};
-      claimed.findings = look_into(options, verify_after, [&] { *due = boot_time() + 2 * time_to_look; });
+    claiming_ = archive::run_aside([options = order_.archive, writer = writer(), due = claim_due_, record] {
+      Claimed claimed{archive::Claim::take(options.place(), writer, [] { return Result<>{}; })};
+      claimed.findings = look_into(options, record, [&] { *due = boot_time() + 2 * time_to_look; });
+      // If this fails, the next copy is due at once all the same, and tells why.
+      if (claimed.claim && claimed.findings.newest)
+        (void)archive::note_outsiders_changes(**claimed.claim, *claimed.findings.newest, record);
       return claimed;
     });
   }
@@ -53,7 +65,6 @@ bool Archiving::prepare(const job::JobRecord& record) {
     claiming_ = {};
     say("the archive {} does not answer", order_.archive.folder);
     if (order_.archived.newest) order_.archived.doubt = "the archive does not answer";
-    order_.archived.newest.reset();
     return prepared_ = true;
   }
   auto [claim, findings] = claiming_.get();
@@ -74,13 +85,15 @@ std::vector<std::string> Archiving::loader(const job::JobRecord& record, Duratio
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("fdsm-unarchive"),
       record.branches ? order_.archive.source : order_.archive.folder, std::to_string(record.filling),
       std::to_string(patience.count())};
-  if (!record.branches) words.emplace_back("--or-older");
+  if (!record.branches) words.emplace_back(order_.resume ? "--or-any-older" : "--or-older");
+  if (!record.half_filled()) words.emplace_back("--loaded");
   if (quiet_) words.emplace_back("--quiet");
   return words;
 }
 
 void Archiving::follow(const job::JobRecord& record, bool leads) {
   if (order_.archive.folder.empty() || !record.begun) return;
+  order_.own_job = record.job_id;
   if (!archivist_) {
     const Site& site = supervisor_.site();
     const auto sockets = [this, &site] {
@@ -90,8 +103,6 @@ void Archiving::follow(const job::JobRecord& record, bool leads) {
       return up;
     };
     const ArchiveOptions& options = order_.archive;
-    const auto& newest = order_.archived.newest;
-    const std::chrono::seconds age{newest ? std::time(nullptr) - newest->manifest.time : 0};
     archivist_.emplace(
         archive::Post{.archive = options.folder,
                       .run = record.run,
@@ -101,15 +112,16 @@ void Archiving::follow(const job::JobRecord& record, bool leads) {
                       .name_of = [&site](NodeId host) { return address_of(site.config, host); },
                       .say = [](const std::string& line) { say("{}", line); }},
         archive::Terms{.every = options.every,
-                       .first_after = options.every - std::clamp<Duration>(age, {}, options.every),
+                       .first_after = time_to_first_copy(record, order_),
                        .keep = options.keep,
                        .writer = writer(),
+                       .mount_note = options.mount_note,
                        .patience = patience_,
                        .quiet = quiet_},
         record, std::move(claim_));
   }
   if (record.stop == job::Stop::asked) archivist_->expect_stop();
-  archivist_->set_leads(leads && record.active() && record.filling == 0);
+  archivist_->set_leads(leads && record.active());
 }
 
 void Archiving::finish(const job::JobRecord& record) {
@@ -119,7 +131,7 @@ void Archiving::finish(const job::JobRecord& record) {
     return now.hurried || (now.stop_signal != 0 && now.stop_signal != SIGTERM);
   };
   if (archivist_ && !record.active() && record.state != job::State::abandoned && !interrupted())
-    archivist_->finish(record, interrupted);
+    all_copied_ = archivist_->finish(record, interrupted);
   archivist_.reset();
   claim_.reset();
 }

@@ -28,6 +28,7 @@ class Archiving {
   /// With the record of its end. Returns when the last copy has been made or given up, or on any signal but a
   /// first SIGTERM.
   void finish(const job::JobRecord& record);
+  [[nodiscard]] bool lacks_result() const { return !order_.archive.folder.empty() && !all_copied_; }
 
  private:
   struct Claimed {
@@ -41,6 +42,7 @@ class Archiving {
   const Duration patience_;
   const bool quiet_;
   bool prepared_ = false;
+  bool all_copied_ = false;
   std::future<Claimed> claiming_;
   std::shared_ptr<std::atomic<Time>> claim_due_;  ///< It is put off while a copy is verified.
   std::shared_ptr<archive::Claim> claim_;

@@ -434,7 +434,12 @@ Tried<> Launcher::start_attempt() {
     JOB_TRY(repeats);
     JOB_TRY(hear_objection(*connection_, record_, order_.missing_work, call_timeout_));
     if (order_.missing_work.empty()) order_.missing_work = whereabouts_.doubt_when_gathered(site_);
+    JOB_TRY(preparation_.complete_findings(*connection_, record_, order_));
     const job::Event start = job_start(record_, order_, *repeats);
+    // The record has no room for all of a long refusal.
+    if (const auto* end = std::get_if<job::EndRun>(&start);
+        end != nullptr && end->why.size() >= record_.reason.letters.size())
+      say("{}", end->why);
     if (std::holds_alternative<job::BeginJob>(start)) narrator_.tell_start(describe_start(record_, order_));
     JOB_TRY(submit(start));
     if (record_.erasing() || record_.rewinding || !record_.begun || record_.state != State::starting)

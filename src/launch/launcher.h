@@ -44,6 +44,8 @@ class Launcher {
   [[nodiscard]] Result<Ending> run();
   /// Saves our nodes' stores, and stays until the other hosts have done so too, since they need our nodes.
   void take_leave();
+  /// After run(): the job has an archive, and that may lack some of what the block holds.
+  [[nodiscard]] bool archive_lacks_result() const { return archiving_.lacks_result(); }
   /// The other hosts' nodes that the job can use, if this host speaks for all.
   [[nodiscard]] job::NodeSet nodes_spoken_for() const {
     return leads() && record_.run == run_ ? record_.usable & ~own_nodes_ : job::NodeSet{};

@@ -5,7 +5,9 @@
 #include <random>
 
 #include "launch/cluster/site.h"
+#include "launch/going_on.h"
 #include "launch/story.h"
+#include "record/ancestry.h"
 #include "record/placement.h"
 
 namespace fdsm::launch {
@@ -33,8 +35,6 @@ bool stays_as_left(const JobRecord& record) {
   return !record.starts_from_checkpoint() && (record.left_unrestorable() || record.half_done());
 }
 
-bool has_had_no_job(const JobRecord& record) { return record.last_job.ranks == 0 && !record.has_checkpoint; }
-
 job::HostRuns host_runs_in(const ClusterConfig& config) {
   std::vector<std::size_t> slots;
   for (std::size_t node = 0; node < config.hosts.size(); ++node) {
@@ -60,7 +60,38 @@ bool in_same_batch_job(const JobRecord& record, const Order& order) {
 }
 
 bool first_since_requeue(const JobRecord& record, const Order& order) {
-  return in_same_batch_job(record, order) && record.erasures.requeues < order.batch_job.requeues;
+  return in_same_batch_job(record, order) && order.batch_job.requeues != 0 &&
+         record.erasures.requeues != order.batch_job.requeues;
+}
+
+bool is_own_job(const JobRecord& record, const Order& order) {
+  return order.own_job != 0 && record.job_id == order.own_job;
+}
+
+/// With any number of ranks.
+bool continues_job(const JobRecord& record, const Order& order) {
+  const job::LastJob& last = record.last_job;
+  return record.job_id != 0 && !last.finished && !order.accept_loss &&
+         last.command_digest == digest_of(order.command) && same_program(last, order) &&
+         same_surroundings(record, order);
+}
+
+std::string_view way_to_start_anew(bool is_copy) {
+  return is_copy ? "give this job an archive of its own" : "--fresh to erase it";
+}
+
+std::string ways_on(const JobRecord& record, const Order& order, bool is_copy) {
+  if (order.fresh) {
+    return fmt::format(
+        "This batch job did that work before it was requeued, so its --fresh erases nothing. Submit it "
+        "anew {}, or give --resume in place of --fresh to carry on from it",
+        is_copy ? "with another --archive" : "to erase the block");
+  }
+  return fmt::format("Add --resume to carry on from its {}, or {}",
+                     stays_as_left(record) && !is_copy ? "block as it stands"
+                     : record.has_checkpoint           ? fmt::format("checkpoint at step {}", record.step)
+                                                       : "block",
+                     way_to_start_anew(is_copy));
 }
 
 bool follows_erasure(const JobRecord& record, const Order& order) {
@@ -92,6 +123,17 @@ void note_erasures(job::BeginJob& event, const JobRecord& record, const Order& o
     erasures.requeues = order.batch_job.requeues;
 }
 
+constexpr std::uint16_t objection_for_note = 0;
+constexpr std::uint16_t objection_for_copy = sizeof(std::uint64_t);
+
+job::Tried<bool> has_objection(Connection& connection, const JobRecord& record, std::uint16_t offset,
+                               Timeout timeout) {
+  const call::Wait look{.page = connection.layout().control_page(job::objection_page), .offset = offset};
+  return job::ask(connection, look, timeout).map([&](const Answer& last) {
+    return last.value == record.run;
+  });
+}
+
 }  // namespace
 
 std::uint64_t digest_of(const std::vector<std::string>& command) {
@@ -117,7 +159,7 @@ bool is_same_run(const JobRecord& record, const Order& order) {
 }
 
 bool asks_to_continue(const JobRecord& record, const Order& order) {
-  return order.continues || order.resume || first_since_requeue(record, order);
+  return order.continues || order.resume || first_since_requeue(record, order) || is_own_job(record, order);
 }
 
 bool erases(const JobRecord& record, const Order& order) {
@@ -126,14 +168,20 @@ bool erases(const JobRecord& record, const Order& order) {
       record.erasures.count == 1 && same_command(record.last_job, order) && same_surroundings(record, order);
   const bool spent = first_since_requeue(record, order) && record.restores && record.has_checkpoint &&
                      record.filling == 0 && (!record.last_job.finished || only_run);
-  return order.fresh && !spent;
+  return order.fresh && !spent && !is_own_job(record, order);
 }
 
+bool has_had_no_job(const JobRecord& record) { return record.last_job.ranks == 0 && !record.has_checkpoint; }
+
 Result<> check_may_follow(const JobRecord& record, const Order& order) {
+  return choose_start(record, order, Look::first).map([](const archive::Copy*) {});
+}
+
+Result<> check_may_build_on(const JobRecord& record, const Order& order, std::string_view archive) {
   const job::LastJob& last = record.last_job;
-  const auto copy = copy_to_start_from(record, order);
-  FDSM_TRY(copy);
-  if (*copy != nullptr || erases(record, order)) return {};
+  const std::string place = archive.empty() ? "this cluster" : fmt::format("the archive {}", archive);
+  const std::string its_job = archive.empty() ? "this cluster's job" : "the job in " + place;
+  const std::string ran = archive.empty() ? "this cluster ran" : place + " got its copy of";
   if (const std::string_view why = why_not(BlockUse::job, record.block.now); !why.empty())
     return fail(std::string{why});
   if (record.contents == Contents::overwritten && !order.accept_loss &&
@@ -155,21 +203,15 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
         job, record.step));
   }
   if (last.ranks == 0 || order.resume) return {};
-  const std::string choice =
-      order.fresh
-          ? "This batch job did that work before it was requeued, so its --fresh erases nothing. Submit it "
-            "anew to erase the block, or give --resume in place of --fresh to carry on from it"
-          : fmt::format("Add --resume to carry on from its {}, or --fresh to erase it",
-                        stays_as_left(record)   ? "block as it stands"
-                        : record.has_checkpoint ? fmt::format("checkpoint at step {}", record.step)
-                                                : "block");
+  const std::string choice = ways_on(record, order, !archive.empty());
   // What it may do from its archive, it may do from a folder, which could yet turn out to have lost pages.
-  const bool any_ranks = can_go_on_from_archive(order) && last.command_digest == digest_of(order.command);
+  const bool any_ranks =
+      (!archive.empty() || can_go_on_from_archive(order)) && last.command_digest == digest_of(order.command);
   if (!same_command(last, order) && !any_ranks)
-    return fail(fmt::format("this cluster holds another job: {}. {}", job, choice));
+    return fail(fmt::format("{} holds another job: {}. {}", place, job, choice));
   if (!same_program(last, order))
-    return fail(fmt::format("the program has changed since this cluster ran {}. {}", job, choice));
-  if (last.finished) return fail(fmt::format("this cluster's job has finished: {}. {}", job, choice));
+    return fail(fmt::format("the program has changed since {} {}. {}", ran, job, choice));
+  if (last.finished) return fail(fmt::format("{} has finished: {}. {}", its_job, job, choice));
   if (record.surroundings == 0) {
     return fail(
         fmt::format("an earlier version of fdsm ran {}, and did not record whether others have written to "
@@ -177,15 +219,15 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
                     job, choice));
   }
   if (!same_surroundings(record, order)) {
-    return fail(fmt::format(
-        "the working folder or the index in a job array has changed since this cluster ran {}. {}", job,
-        choice));
+    return fail(fmt::format("the working folder or the index in a job array has changed since {} {}. {}", ran,
+                            job, choice));
   }
+  if (is_own_job(record, order) && record.restores) return {};
   // A requeued script begins at its first line, whose --continue does not mean a later line's run.
   const bool requeued = !order.fresh && first_since_requeue(record, order);
   if (((order.fresh || requeued) && is_series(record)) || (requeued && record.erasures.count > 1))
-    return fail(fmt::format("this cluster holds one of several runs of {}, and this may be another. {}", job,
-                            choice));
+    return fail(
+        fmt::format("{} holds one of several runs of {}, and this may be another. {}", place, job, choice));
   if (record.contents == Contents::beyond_recall)
     return fail(
         fmt::format("the block was changed by {}, which has no checkpoint to go back to. {}", job, choice));
@@ -203,16 +245,15 @@ Result<> check_may_follow(const JobRecord& record, const Order& order) {
         job, choice));
   }
   if (record.has_checkpoint && !asks_to_continue(record, order)) {
-    return fail(
-        fmt::format("this cluster's job has stopped at step {}. Add --continue to go on from there with the "
-                    "same inputs, or --fresh to erase it. It is {}",
-                    record.step, job));
+    return fail(fmt::format(
+        "{} has stopped at step {}. Add --continue to go on from there with the same inputs, or {}. It is {}",
+        its_job, record.step, way_to_start_anew(!archive.empty()), job));
   }
   return {};
 }
 
 std::string describe_start(const JobRecord& record, const Order& order) {
-  if (const archive::Copy* copy = copy_to_start_from(record, order).value_or(nullptr)) {
+  if (const archive::Copy* copy = choose_start(record, order, Look::last).value_or(nullptr)) {
     return fmt::format("resuming from the checkpoint of step {}, in the archive {}{}", copy->step,
                        copy->folder.parent_path().string(),
                        order.archive.folder.empty() ? ". This job makes no copies; see --from-archive" : "");
@@ -273,55 +314,70 @@ bool has_same_hosts(const JobRecord& record, const ClusterConfig& config) {
   return record.homes == config.hosts.size() && record.host_runs == host_runs_in(config);
 }
 
-// The page has the last run to which a host has objected.
+// The page has the last run to which a host has objected for a note, and then the last for a copy.
 job::Tried<> object_to_starting_over(Connection& connection, const JobRecord& record, const Order& order,
                                      Timeout timeout) {
-  if (!has_had_no_job(record) || order.missing_work.empty()) return {};
-  const PageId page = connection.layout().control_page(job::objection_page);
-  JOB_TRY(
-      job::ask(connection, call::Modify{page, {.data = job::bytes_of(std::uint64_t{record.run})}}, timeout));
+  const auto& newest = order.archived.newest;
+  const bool for_copy = !record.begun && newest && !job::descends_from(record, newest->manifest.record);
+  if (!for_copy && (!has_had_no_job(record) || order.missing_work.empty())) return {};
+  const Operation note{.offset = for_copy ? objection_for_copy : objection_for_note,
+                       .data = job::bytes_of(std::uint64_t{record.run})};
+  JOB_TRY(job::ask(connection, call::Modify{connection.layout().control_page(job::objection_page), note},
+                   timeout));
   return {};
+}
+
+job::Tried<bool> others_see_a_copy(Connection& connection, const JobRecord& record, Timeout timeout) {
+  return has_objection(connection, record, objection_for_copy, timeout);
 }
 
 job::Tried<> hear_objection(Connection& connection, const JobRecord& record, std::string& missing_work,
                             Timeout timeout) {
   if (!has_had_no_job(record) || !missing_work.empty()) return {};
-  const auto last = job::ask(
-      connection, call::Wait{.page = connection.layout().control_page(job::objection_page)}, timeout);
-  JOB_TRY(last);
-  if (last->value == record.run) missing_work = work_is_elsewhere;
+  const auto objected = has_objection(connection, record, objection_for_note, timeout);
+  JOB_TRY(objected);
+  if (*objected) missing_work = work_is_elsewhere;
   return {};
 }
 
 job::Event job_start(const JobRecord& record, const Order& order, bool erasure_repeats) {
   // The block may have been loaded or written while the hosts gathered.
-  Result<> allowed = check_may_follow(record, order);
-  const job::LastJob& last = record.last_job;
-  const archive::Copy* copy = copy_to_start_from(record, order).value_or(nullptr);
-  if (allowed && copy == nullptr && has_had_no_job(record) && !order.missing_work.empty())
-    allowed = fail(order.missing_work);
-  if (!allowed)
-    return job::EndRun{record.run, 1, allowed.error().message, job::Stage{record.state, record.attempt}};
+  const auto chosen = choose_start(record, order, Look::last);
+  if (!chosen)
+    return job::EndRun{record.run, 1, chosen.error().message, job::Stage{record.state, record.attempt}};
+  const archive::Copy* copy = *chosen;
+  const bool branches = copy != nullptr && !order.archived.newest;
+  // What the job follows.
+  JobRecord before = copy != nullptr && !branches ? copy->manifest.record : record;
+  before.fresh = record.fresh && (copy == nullptr || branches);
+  const bool continues = !before.fresh && !branches && continues_job(before, order);
+
   using Start = job::BeginJob::Start;
-  job::BeginJob event{
-      .revision = record.revision,
-      .start = record.fresh        ? (order.blank ? Start::blank : Start::erase)
-               : order.accept_loss ? Start::accept_loss
-               : order.resume      ? Start::resume
-                                   : Start::in_turn,
-      .same_job = same_command(last, order) && same_program(last, order) && same_surroundings(record, order),
-      .command = fmt::format("{}", fmt::join(order.command, " ")),
-      .surroundings = order.surroundings};
-  note_erasures(event, record, order, erasure_repeats);
   std::random_device random;
-  event.lineage = std::uniform_int_distribution<std::uint64_t>{1}(random);
-  event.job_id = event.run_id = std::uniform_int_distribution<std::uint64_t>{}(random) | 1;
-  if (copy == nullptr) return event;
-  event.start = order.blank ? Start::blank : Start::erase;
-  event.filling = {copy->number, copy->manifest.steps_before};
-  event.branches = !order.archived.newest;
-  event.origin = event.branches ? origin_of(order.archive) : copy->manifest.origin;
-  if (!event.branches) event.lineage = copy->manifest.lineage;
+  std::uniform_int_distribution<std::uint64_t> draw{1};
+  job::BeginJob event{.revision = record.revision,
+                      .start = record.fresh || copy != nullptr ? (order.blank ? Start::blank : Start::erase)
+                               : order.accept_loss             ? Start::accept_loss
+                               : order.resume                  ? Start::resume
+                                                               : Start::in_turn,
+                      .same_job = same_command(before.last_job, order) &&
+                                  same_program(before.last_job, order) && same_surroundings(before, order),
+                      .command = fmt::format("{}", fmt::join(order.command, " ")),
+                      .surroundings = order.surroundings,
+                      .run_id = draw(random) | 1,
+                      .lineage = draw(random),
+                      .branches = branches};
+  event.job_id = continues ? before.job_id : event.run_id;
+  note_erasures(event, before, order, erasure_repeats);
+  if (branches) {
+    event.filling = {copy->number};
+    event.origin = origin_of(order.archive);
+  } else if (copy != nullptr) {
+    event.filling = {copy->number, before.steps_before, before.legs};
+    event.origin = before.origin;
+    event.lineage = before.lineage;
+    event.restores = before.restores && (continues || event.same_job);
+  }
   return event;
 }
 

@@ -39,6 +39,10 @@ struct Order {
   BatchJob batch_job;
   /// Why the job must not start on a cluster that has had none: see Whereabouts. Hosts may differ in this.
   std::string missing_work;
+  /// Why it must not go on from this cluster's checkpoint: see LastRun. Hosts may differ in this too.
+  std::string later_run;
+  /// The JobRecord::job_id of a job that this command has run already, on a cluster that was then lost.
+  std::uint64_t own_job = 0;
   std::uint32_t most_stalls = 10;
   Duration max_lost = Cadence{}.max_lost;
   StopOptions stop;
@@ -49,11 +53,13 @@ struct Order {
   ArchiveOptions archive;
   ArchiveFindings archived;       ///< Hosts may differ in these.
   std::uint64_t block_bytes = 0;  ///< Zero until the cluster is known.
+  bool block_is_written =
+      false;  ///< The leader finds that out if the record does not tell, before a copy is loaded.
 };
 
 inline constexpr const char* work_is_elsewhere =
     "this job was left unfinished on the hosts' own disks, and these have none of its work. To continue it, "
-    "ask for those hosts, or carry its checkpoint over. To start over, give --fresh";
+    "ask for those hosts, or carry its checkpoint over. To start over, give --fresh in a new submission";
 
 [[nodiscard]] std::uint64_t digest_of(const std::vector<std::string>& command);
 /// Whether the record's run has this command and rank count.
@@ -69,7 +75,12 @@ inline constexpr const char* work_is_elsewhere =
 [[nodiscard]] bool asks_to_continue(const job::JobRecord& record, const Order& order);
 /// True with --fresh, unless a requeued script would erase its own progress.
 [[nodiscard]] bool erases(const job::JobRecord& record, const Order& order);
-/// Refuses to let a job build on the block's last one by accident.
+[[nodiscard]] bool has_had_no_job(const job::JobRecord& record);
+/// Refuses to let a job build on the record's last one by accident. That is the cluster's, or a copy's in
+/// `archive`.
+[[nodiscard]] Result<> check_may_build_on(const job::JobRecord& record, const Order& order,
+                                          std::string_view archive = {});
+/// Whether choose_start() lets this host take part.
 [[nodiscard]] Result<> check_may_follow(const job::JobRecord& record, const Order& order);
 /// What the user is told before job_start(). Empty if the job takes over no earlier work.
 [[nodiscard]] std::string describe_start(const job::JobRecord& record, const Order& order);
@@ -90,6 +101,9 @@ inline constexpr const char* work_is_elsewhere =
 /// Once the hosts have gathered: takes such an objection into `missing_work`.
 [[nodiscard]] job::Tried<> hear_objection(Connection& connection, const job::JobRecord& record,
                                           std::string& missing_work, Timeout timeout);
+/// Likewise, for ArchiveFindings::others_see_more.
+[[nodiscard]] job::Tried<bool> others_see_a_copy(Connection& connection, const job::JobRecord& record,
+                                                 Timeout timeout);
 /// The event that begins its job, or else ends the run with a refusal.
 [[nodiscard]] job::Event job_start(const job::JobRecord& record, const Order& order,
                                    bool erasure_repeats = false);

@@ -1,8 +1,10 @@
 #include "launch/preparation.h"
 
 #include "arrays/connected.h"
+#include "dump/versions.h"
 #include "job/presence.h"
 #include "launch/cluster/spreading.h"
+#include "launch/going_on.h"
 #include "launch/story.h"
 #include "record/placement.h"
 #include "transport/observer.h"
@@ -14,6 +16,16 @@ using job::JobRecord;
 using job::Tried;
 
 constexpr int longest_survey = 16;  // In call timeouts.
+
+/// The record knows of writes outside a job only once they are in a checkpoint.
+Tried<bool> is_written(Connection& connection, Timeout timeout) {
+  const auto names = arrays::directory_behind(connection, timeout).list();
+  if (names && !names->empty()) return true;
+  const std::array block{dump::Extent{.bytes = connection.layout().block_pages() * page_size}};
+  const auto versions = dump::digest_of_versions({connection, timeout}, block);
+  if (!names || !versions) return tl::unexpected{Outcome::unavailable};
+  return *versions != std::uint64_t{0};
+}
 
 }  // namespace
 
@@ -32,6 +44,17 @@ Tried<std::string> Preparation::hosts_to_wait_for(Connection& connection, const 
   const std::vector<NodeId> hosts = working_hosts(site_.config);
   if (2 * record.launchers.count() <= hosts.size()) *silent |= job::set_of(hosts) & ~record.launchers;
   return some_of(job::members(*silent), [&](NodeId host) { return address_of(site_.config, host); });
+}
+
+Tried<> Preparation::complete_findings(Connection& connection, const JobRecord& record, Order& order) const {
+  if (!order.archive.folder.empty() && !order.archived.newest) {
+    JOB_TRY(others_see_a_copy(connection, record, call_timeout_).map([&](bool so) {
+      order.archived.others_see_more = so;
+    }));
+  }
+  const bool loads = choose_start(record, order, Look::last).value_or(nullptr) != nullptr;
+  if (!loads || order.blank || record.has_checkpoint || record.filling != 0 || record.erasing()) return {};
+  return is_written(connection, longest_survey_).map([&](bool so) { order.block_is_written = so; });
 }
 
 // A lost host's lock passes on a lease after its ranks were missed, and an attempt that counted on it would

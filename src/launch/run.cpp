@@ -1,6 +1,7 @@
 #include "launch/run.h"
 
 #include "job/presence.h"
+#include "launch/going_on.h"
 #include "launch/processes/address_space.h"
 #include "launch/program_digest.h"
 #include "launch/reports/tally.h"
@@ -55,10 +56,12 @@ void close_job_if_abandoned(const Site& site) {
 }
 
 /// What the hosts' disks lack is then no reason to refuse the job.
-bool has_copy(const Order& order) { return order.archived.newest || order.archive.from; }
+bool has_copy(const Order& order) {
+  return order.archived.newest || (order.archive.from && !order.archive.folder.empty());
+}
 
 Result<int> run_at(const Site& site, const Program& program, const RunOptions& options,
-                   const Whereabouts& whereabouts, RankInputs& inputs, Time began) {
+                   const Whereabouts& whereabouts, RankInputs& inputs, Time began, bool& holds_only_copy) {
   FDSM_TRY(check_site(site));
   FDSM_TRY(check_address_space(site.config, program.ranks));
   const auto claim = claim_host(site);
@@ -81,14 +84,16 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   order.blank = alone && site.just_formatted;
   order.block_bytes = site.config.size;
   if (!has_copy(order)) order.missing_work = whereabouts.missing_work(site);
+  order.later_run = whereabouts.later_run(site);
   if (options.site.slurm && site.just_formatted && site.host() == NodeId{} && order.missing_work.empty() &&
-      !has_copy(order) && (!options.quiet || order.batch_job.requeues != 0))
+      !order.archived.newest && !order.archive.from && (!options.quiet || order.batch_job.requeues != 0))
     say("these hosts had no cluster in {}, so the job starts from the beginning", site.folder.root.string());
   const auto announcement = whereabouts.announce(site);
   BatchHostWatch batch_host{site, began};
   order.may_finish = [&] { return !batch_host.holds_finish_back(); };
   Launcher launcher{**supervisor, order, whereabouts, inputs, options.limits, options.quiet};
   const auto ending = launcher.run();
+  holds_only_copy = launcher.archive_lacks_result() && site.config.durability == Durability::disk;
   const bool dismissed = (*supervisor)->situation().stop_signal != 0;
   const auto leave = [&] {
     launcher.take_leave();
@@ -118,11 +123,14 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
 Result<> complete_from_archive(RunOptions& options) {
   Order& order = options.order;
   const bool blank = options.site.dir.empty() || !ClusterFolder{options.site.dir}.holds_cluster();
-  const bool goes_on = order.continues || order.resume || order.archive.from || order.batch_job.requeues != 0;
+  const bool goes_on = may_mean_to_go_on(order) || order.archive.from;
+  if (const fs::path notes = order.archive.folder.empty() ? "" : notes_folder(options.site); !notes.empty())
+    order.archive.mount_note =
+        notes / fmt::format(".fdsm-archive-{:016x}", digest_of({order.archive.folder}));
   order.archived = first_look(order.archive, blank && goes_on, options.limits.give_up_after);
-  options.site.may_start_over = can_go_on_from_archive(order);
   order.block_bytes = options.site.size;
-  const auto copy = copy_to_start_from({}, order);
+  options.site.may_start_over = can_go_on_from_archive(order);
+  const auto copy = choose_start({}, order, Look::first);
   if (copy && *copy != nullptr) options.site.usual_size = (*copy)->manifest.block_bytes;
   // Other hosts may have the job.
   if (copy || !blank || options.site.many_hosts()) return {};
@@ -170,6 +178,7 @@ Result<int> run_on_any_cluster(RunOptions& options, const Whereabouts& whereabou
                                                     : "other hosts have found this cluster lost",
             folder.root.string());
       }
+      options.site.durability = name_of(config->durability);
       FDSM_TRY(complete_from_archive(options));
     } else if (site || replaced_at == never || boot_time() - replaced_at > options.limits.wait_for_hosts) {
       return status;  // Otherwise, some hosts may have yet to leave the old cluster.
@@ -226,13 +235,18 @@ Result<int> run_job(RunOptions options) {
   options.site.fresh = options.order.fresh;
   options.site.patience = options.limits.give_up_after;
   RankInputs inputs{options.order.inherited};
+  options.order.on_record = [&options, also = options.order.on_record](const job::JobRecord& record) {
+    if (record.begun) options.order.own_job = record.job_id;
+    also(record);
+  };
+  bool holds_only_copy = false;
   Result<Site> site = fail("");
   const Result<int> status = run_on_any_cluster(options, whereabouts, site, [&](const Site& opened) {
-    return run_at(opened, program, options, whereabouts, inputs, began);
+    return run_at(opened, program, options, whereabouts, inputs, began, holds_only_copy);
   });
 
   std::error_code ignored;
-  if (temporary && (status == 0 || !site)) {
+  if (temporary && ((status == 0 && !holds_only_copy) || !site)) {
     fs::remove_all(options.site.dir, ignored);
   } else if (temporary) {
     if (options.site.many_hosts()) fs::remove(site->folder.key(), ignored);  // A copy of one that lasts.

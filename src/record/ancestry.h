@@ -10,6 +10,9 @@ namespace fdsm::job {
 [[nodiscard]] bool descends_from(const JobRecord& later, const JobRecord& earlier);
 [[nodiscard]] bool have_same_checkpoint(const JobRecord& one, const JobRecord& other);
 
+/// See JobRecord::run_id.
+[[nodiscard]] constexpr bool is_outsiders(std::uint64_t run_id) { return run_id != 0 && run_id % 2 == 0; }
+
 /// Just before the record gets a checkpoint of its `run_id`.
 void extend_legs(JobRecord& record);
 

@@ -63,7 +63,7 @@ void order_rewind(JobRecord& record) {
 
 /// The next checkpoint is no job's.
 void pass_to_outsiders(JobRecord& record) {
-  if (record.run_id % 2 == 0 && record.run_id != 0) return;
+  if (is_outsiders(record.run_id)) return;
   record.job_id = record.run_id = 2 * (record.run_id + record.cluster + record.revision);
 }
 

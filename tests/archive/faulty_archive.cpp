@@ -5,6 +5,7 @@
 //   .slow  writes take a while
 //   .unread  no read of a part's first pages returns
 //   .deadly  a loader that reads pages is killed
+//   .rot  one bit of a part's index changes once it is written
 // The call that $KILL_AT counts kills its process, and a loader's launcher too.
 #include <dlfcn.h>
 #include <sys/stat.h>
@@ -59,6 +60,11 @@ ssize_t pwrite(int fd, const void* from, size_t bytes, off_t at) {
   const bool ours = reach(fd);
   if (ours && is(".full")) return errno = ENOSPC, -1;
   if (ours && is(".slow")) ::usleep(20'000);
+  if (ours && bytes % 48 == 0 && bytes % 4096 != 0 && at != 0 && is(".rot")) {
+    std::string index{static_cast<const char*>(from), bytes};
+    index[8] ^= 1;
+    return next(pwrite, "pwrite")(fd, index.data(), bytes, at);
+  }
   return next(pwrite, "pwrite")(fd, from, bytes, at);
 }
 

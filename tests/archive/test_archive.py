@@ -20,9 +20,9 @@ from user import BUILD, FDSM, SOURCE, Background, attempt, cluster, run
 sys.path.append(str(SOURCE / "tests" / "launch"))
 from jobs import HostsTest, eventually, node_pid, steps  # noqa: E402
 
-# Every cell says which step it is of. It runs up to the step in the file "last".
+# Every cell says which step it is of. It runs up to the step in the file "last", and exits with $STATUS.
 MODEL = """
-import fdsm, numpy, time
+import fdsm, numpy, os, sys, time
 block = fdsm.attach()
 step = block.restore()
 sea = block.tile("sea", (240, 300), halo=2)
@@ -41,8 +41,10 @@ while not block.allreduce(numpy.array([step >= int(open("last").read())], "i8"))
     block.rank or print("made", step, flush=True)
     time.sleep(0.02)
 block.checkpoint_wait()
+sys.exit(int(os.environ.get("STATUS", 0)))
 """
 FOR_EVER = 10**9
+UNFINISHED = {"STATUS": "3"}
 
 
 def reader():
@@ -80,7 +82,7 @@ class ArchiveTest(HostsTest):
 
     def assert_runs(self, first, last, *options, **how):
         status, output = self.start(last, *options, **how).finish()
-        self.assertEqual((status, steps("begins", output)), (0, [first]), output)
+        self.assertEqual((status, steps("begins", output)), (int(how.get("STATUS", 0)), [first]), output)
         self.assertIn("0 restarts", output)
         return output
 
@@ -124,10 +126,10 @@ class ArchiveTest(HostsTest):
         """Loads a copy, makes the next, and removes the first. False if that takes fewer calls."""
         before = self.listed()[-1]
         self.wipe()
-        status, _ = self.start(before + 1, "--continue", "--keep", 1, KILL_AT=str(call)).finish()
+        status, _ = self.start(before + 1, "--resume", "--keep", 1, KILL_AT=str(call)).finish()
         self.assert_all_whole()
-        output = self.start(before + 1, "--continue", "--keep", 1).finish()[1]
-        self.assertIn(steps("begins", output) or [before + 1], ([before], [before + 1]), output)
+        output = self.start(before + 1, "--resume", "--keep", 1).finish()[1]
+        self.assertIn(steps("begins", output), ([before], [before + 1]), output)
         self.assert_all_whole()
         self.assertGreaterEqual(self.listed()[-1], before)
         return status != 0
@@ -154,7 +156,7 @@ class Copies(ArchiveTest):
         self.assertEqual(self.listed()[-2:], [last, last + 2])
 
     def test_a_sparse_block_stays_small(self):
-        self.assert_runs(0, 3, where=["--size", "64G", "--dir", self.dir])
+        self.assert_runs(0, 3, where=["--size", "64G", "--dir", self.dir], **UNFINISHED)
         self.assertLess(sum(path.stat().st_size for path in self.archive.rglob("*")), 1 << 20)
         self.wipe()
         self.assert_refused("needs a block of", "--continue", where=["--size", "1M", "--dir", self.dir])
@@ -194,20 +196,20 @@ class Copies(ArchiveTest):
         own = "--from", 3, "--from-archive", self.archive, "--archive", "own", "--continue"
         for first in 3, 4:
             self.wipe()
-            self.assert_runs(first, first + 1, *own)
+            self.assert_runs(first, first + 1, *own, **UNFINISHED)
         self.assertEqual((self.listed("own"), self.contents()), ([4, 5], before))
 
 
 class Strangers(ArchiveTest):
     def test_another_job_neither_writes_to_it_nor_takes_its_work(self):
-        self.assert_runs(0, 2)
+        self.assert_runs(0, 2, **UNFINISHED)
         before = self.contents()
         self.assert_refused("another job's copies", "--fresh")
         self.wipe()
         self.assert_refused("Add --continue")
         self.assert_refused("index in a job array", "--continue", SLURM_ARRAY_TASK_ID="2")
         Path("model.py").write_text(MODEL + "#")
-        self.assert_refused("another build", "--continue")
+        self.assert_refused("the program has changed", "--continue")
         self.assertEqual(self.contents(), before)
         self.assert_runs(2, 3, "--resume")
 
@@ -224,7 +226,7 @@ class Strangers(ArchiveTest):
         self.stop(job)
 
     def test_a_requeued_batch_job_goes_on_despite_its_fresh(self):
-        self.assert_runs(0, 2, "--fresh", SLURM_JOB_ID="7")
+        self.assert_runs(0, 2, "--fresh", SLURM_JOB_ID="7", **UNFINISHED)
         self.wipe()
         self.assert_runs(2, 3, "--fresh", SLURM_JOB_ID="7", SLURM_RESTART_COUNT="1")
 
@@ -292,7 +294,7 @@ sys.exit(int(os.environ["STATUS"]))
     def test_a_command_that_another_has_followed_keeps_out_of_the_archive(self):
         self.assert_counts(1, "first", "1")
         self.assert_counts(3, "second", "2 3", "--resume", argument="new")
-        self.assert_turned_away("another command", "first", "2", "--continue")
+        self.assert_turned_away("holds another job: 1 rank", "first", "2", "--continue")
         self.assert_counts(4, "first", "2 3 4", "--continue", archive=False)
         self.assert_turned_away("another job's copies", "first", "5", "--resume", argument="new")
         self.assert_counts(3, "third", "", "--resume", argument="newer")
@@ -302,7 +304,7 @@ sys.exit(int(os.environ["STATUS"]))
 class Damage(ArchiveTest):
     def test_a_damaged_copy_is_named_and_the_one_before_is_loaded(self):
         for step in range(6):
-            self.assert_runs(step, step + 1, "--resume", "--keep", 9)
+            self.assert_runs(step, step + 1, "--resume", "--keep", 9, **UNFINISHED)
         flip(self.file_of(6, "manifest"))
         flip(self.file_of(5))
         os.truncate(self.file_of(4), 5000)
@@ -381,7 +383,7 @@ class Faults(ArchiveTest):
         self.assertEqual(self.listed(), [last])
 
     def test_a_load_that_is_cut_short_passes_for_nothing(self):
-        self.assert_runs(0, 3)
+        self.assert_runs(0, 3, **UNFINISHED)
         self.wipe()
         self.fault("deadly").touch()
         self.assertEqual(self.start(5, "--continue", "--max-restarts", 1).finish()[0], 137)

@@ -1,7 +1,12 @@
 #include "launch/cluster/lost_cluster.h"
 
+#include <map>
+#include <random>
+
 #include "archive/aside.h"
 #include "launch/cluster/host_changes.h"
+#include "launch/cluster/shard_loss.h"
+#include "launch/going_on.h"
 #include "launch/story.h"
 #include "system/clock.h"
 #include "system/files.h"
@@ -16,6 +21,7 @@ constexpr Duration time_for_note = 5s;
 // A blank host that can join the cluster has done so by then.
 constexpr Duration time_to_join = 2s;
 constexpr Duration between_looks_at_notes = 1s;
+constexpr Duration between_renewals = 500ms;
 
 fs::path lost_note(const ClusterConfig& config, const Order& order) {
   return fs::path{order.archive.folder} / fmt::format(".lost-{:016x}", config.id);
@@ -29,19 +35,39 @@ fs::path given_up_description(const ClusterFolder& folder) { return folder.root 
 
 bool is_there(const fs::path& note) { return ::access(note.c_str(), F_OK) == 0; }
 
-bool may_ever_go_on(const Order& order) {
-  return !order.archive.folder.empty() && (order.continues || order.resume || order.batch_job.requeues != 0);
+bool may_ever_go_on(const Order& order) { return !order.archive.folder.empty() && may_mean_to_go_on(order); }
+
+/// Those whose notes are being renewed. A launcher that was killed leaves its note behind.
+std::set<std::string> blank_hosts(const ClusterConfig& config, const Order& order) {
+  std::map<std::string, std::string> noted;
+  for (const HostConfig& node : config.hosts) {
+    if (noted.contains(node.address)) continue;
+    if (auto text = read_file(blank_note(node.address, order))) noted[node.address] = *text;
+  }
+  std::set<std::string> blank;
+  for (const Time due = boot_time() + time_for_note; blank.size() < noted.size() && boot_time() < due;) {
+    std::this_thread::sleep_for(between_renewals);
+    for (const auto& [address, text] : noted) {
+      if (read_file(blank_note(address, order)).value_or(text) != text) blank.insert(address);
+    }
+  }
+  return blank;
+}
+
+/// Fewer blank hosts join the cluster, which then knows better than any note what it has lost.
+bool waits_in_vain(const ClusterConfig& config, const Order& order, const std::vector<NodeId>& missing) {
+  const auto has_note = [&](NodeId node) { return is_there(blank_note(address_of(config, node), order)); };
+  if (missing.size() <= keeper_count - quorum || !std::ranges::all_of(missing, has_note)) return false;
+  const std::set<std::string> blank = blank_hosts(config, order);
+  return std::ranges::all_of(missing,
+                             [&](NodeId node) { return blank.contains(address_of(config, node)); }) &&
+         are_most_hosts(config, blank) && costs_a_shard(config, blank);
 }
 
 bool find_lost(const ClusterConfig& config, const Order& order, const Obstacle& obstacle) {
   const bool alone = nodes_beside(config, NodeId{}).size() == config.hosts.size();
-  const auto is_blank = [&](NodeId node) {
-    return raw(node) < config.hosts.size() && is_there(blank_note(config.hosts[raw(node)].address, order));
-  };
   const bool noted = is_there(lost_note(config, order));
-  if (!noted && !obstacle.data_gone &&
-      (obstacle.missing.size() <= keeper_count - quorum || !std::ranges::all_of(obstacle.missing, is_blank)))
-    return false;
+  if (!noted && !obstacle.data_gone && !waits_in_vain(config, order, obstacle.missing)) return false;
   Order now = order;
   now.archived = look_into(order.archive);
   return can_go_on_from_archive(now) && (noted || alone || write_private_file(lost_note(config, order), ""));
@@ -53,8 +79,8 @@ std::shared_ptr<void> note_blank(const Site& site, const Order& order) {
   if (!can_go_on_from_archive(order)) return nullptr;
   auto formatted = std::make_shared<std::promise<void>>();
   (void)archive::run_aside([note = blank_note(site.address(), order), over = formatted->get_future()] {
-    if (!archive::ends_within(over, time_to_join)) (void)write_private_file(note, "");
-    over.wait();
+    for (Duration pause = time_to_join; !archive::ends_within(over, pause); pause = between_renewals)
+      (void)write_private_file(note, std::to_string(std::random_device{}()));
     ::unlink(note.c_str());
   });
   return formatted;

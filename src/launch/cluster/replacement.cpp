@@ -5,7 +5,9 @@
 
 #include "config/disks.h"
 #include "launch/cluster/allocation.h"
+#include "launch/cluster/last_run.h"
 #include "launch/cluster/moving.h"
+#include "launch/cluster/shard_loss.h"
 #include "launch/slurm/slurm.h"
 #include "launch/story.h"
 #include "system/files.h"
@@ -15,16 +17,29 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Every shard has three keepers on the listed hosts.
-bool keeps_quorum(const ClusterConfig& config, const std::vector<HostConfig>& listed) {
+std::set<std::string> unlisted_hosts(const ClusterConfig& config, const std::vector<HostConfig>& listed) {
   std::set<std::string> hosts;
-  std::size_t nodes = 0;
   for (const HostConfig& node : config.hosts) {
-    if (!takes_ranks(node) || first_missing({node}, listed) == nullptr) continue;
-    hosts.insert(node.address);
-    ++nodes;
+    if (takes_ranks(node) && first_missing({node}, listed) != nullptr) hosts.insert(node.address);
   }
+  return hosts;
+}
+
+/// Every shard has three keepers on the listed hosts, wherever its seats have moved.
+bool keeps_quorum(const ClusterConfig& config, const std::vector<HostConfig>& listed) {
+  const std::set<std::string> hosts = unlisted_hosts(config, listed);
+  const auto nodes =
+      static_cast<std::size_t>(std::ranges::count_if(config.hosts, [&](const HostConfig& node) {
+        return takes_ranks(node) && hosts.contains(node.address);
+      }));
   return (working_hosts(config).size() >= keeper_count ? hosts.size() : nodes) <= keeper_count - quorum;
+}
+
+/// This host has data and seems to be gone, so the list calls the hosts by other names.
+bool is_among(const std::set<std::string>& gone, const ClusterFolder& folder, const ClusterConfig& config) {
+  return std::ranges::any_of(working_hosts(config), [&](NodeId host) {
+    return gone.contains(address_of(config, host)) && ::access(folder.node(host).c_str(), F_OK) == 0;
+  });
 }
 
 std::string mark_of_step() { return std::to_string(digest_of({slurm::step()})); }
@@ -36,18 +51,25 @@ Replacement::Replacement(const ClusterFolder& folder, const SiteOptions& options
 
 Replacement::Need Replacement::need(const ClusterConfig& config,
                                     const std::vector<HostConfig>& listed) const {
-  if (!options_.slurm && options_.may_start_over && is_on_own_disks(config)) {
+  std::set<std::string> gone = unlisted_hosts(config, listed);
+  const bool may_start_over = options_.may_start_over && !is_among(gone, folder_, config);
+  if (!options_.slurm && may_start_over && is_on_own_disks(config)) {
     // A host file need not have the hosts that were added later.
     ClusterConfig expected = config;
     expected.hosts.resize(nodes_from_lists(folder_, config));
-    return keeps_quorum(expected, listed) ? Need::none : Need::new_cluster;
+    gone = unlisted_hosts(expected, listed);
+    return !gone.empty() && costs_a_shard(config, gone) ? Need::new_cluster : Need::none;
   }
   if (!applies_to(config)) return Need::none;
-  const std::optional<Latest> last = options_.may_start_over ? latest() : std::nullopt;
-  if (last && last->path == digest_of({folder_.root}) && last->config.id != config.id)
-    return Need::new_cluster;
+  if (may_start_over && is_left_over(config)) return Need::new_cluster;
   if (read_file(next_note(config))) return Need::next_hosts;
-  if (!keeps_quorum(config, listed)) return options_.may_start_over ? Need::new_cluster : Need::none;
+  if (!keeps_quorum(config, listed)) {
+    if (!may_start_over) return Need::none;
+    // If new hosts take the places of all that are gone, the cluster itself finds out what it has lost.
+    const bool will_tell = !are_most_hosts(config, gone) && first_missing(listed, config.hosts) != nullptr;
+    if (!will_tell && costs_a_shard(config, gone)) return Need::new_cluster;
+    return Need::next_hosts;
+  }
   return first_missing(listed, config.hosts) != nullptr ? Need::next_hosts : Need::none;
 }
 
@@ -131,6 +153,14 @@ std::optional<Replacement::Latest> Replacement::latest() const {
   if (!config) return std::nullopt;
   last.config = *config;
   return last;
+}
+
+bool Replacement::is_left_over(const ClusterConfig& config) const {
+  // A start that was refused has invited too, so that note counts only for want of the other.
+  if (const auto last = LastRun::read(LastRun::note(notes_, options_.job, folder_.root)))
+    return last->cluster != config.id;
+  const std::optional<Latest> last = latest();
+  return last && last->path == digest_of({folder_.root}) && last->config.id != config.id;
 }
 
 bool Replacement::applies_to(const ClusterConfig& config) const {

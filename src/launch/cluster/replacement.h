@@ -35,6 +35,8 @@ class Replacement {
     ClusterConfig config;
   };
   [[nodiscard]] std::optional<Latest> latest() const;
+  /// The job has since run on another cluster.
+  [[nodiscard]] bool is_left_over(const ClusterConfig& config) const;
   [[nodiscard]] bool applies_to(const ClusterConfig& config) const;
   [[nodiscard]] bool is_on_own_disks(const ClusterConfig& config) const;
   [[nodiscard]] std::filesystem::path latest_note() const;

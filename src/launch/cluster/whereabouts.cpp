@@ -1,10 +1,13 @@
 #include "launch/cluster/whereabouts.h"
 
+#include <sys/utsname.h>
+
 #include <random>
 #include <set>
 #include <sstream>
 
 #include "config/disks.h"
+#include "launch/cluster/last_run.h"
 #include "launch/program_digest.h"
 #include "launch/story.h"
 #include "system/files.h"
@@ -89,6 +92,29 @@ void Whereabouts::note_hosts(const Site& site) const {
     if (!on_own_disks) remove_note(note);
     if (on_own_disks && read_note(note) != text) write_note(note, text);
   }
+  if (!on_own_disks) return remove_note(last_run_note(site));
+  LastRun{site.config.id, hosts_of(site)}.write(last_run_note(site));
+}
+
+fs::path Whereabouts::last_run_note(const Site& site) const {
+  return LastRun::note(place_, digest_of(order_.command) ^ order_.surroundings, site.path_on_any_host());
+}
+
+std::string Whereabouts::hosts_of(const Site& site) const {
+  utsname machine{};
+  const bool on_loopback = !listed_ && working_hosts(site.config).size() == 1 && ::uname(&machine) == 0;
+  return on_loopback ? machine.nodename : founders_of(site.config);
+}
+
+std::string Whereabouts::later_run(const Site& site) const {
+  const std::optional<LastRun> last = LastRun::read(last_run_note(site));
+  // On the same hosts, only the user can have put another folder in its place.
+  if (!last || last->cluster == site.config.id || last->hosts == hosts_of(site)) return "";
+  return fmt::format(
+      "this job has since run on {}, and {} here is left from an earlier run. To continue the later one, "
+      "ask for those hosts. To start over, give --fresh in a new submission. To go on with the earlier one, "
+      "remove {}",
+      last->hosts, site.folder.root.string(), last_run_note(site).string());
 }
 
 void Whereabouts::forget_hosts_if_done(const Site& site, const job::JobRecord& record, bool saw_end) const {
@@ -97,7 +123,6 @@ void Whereabouts::forget_hosts_if_done(const Site& site, const job::JobRecord& r
 }
 
 std::optional<Whereabouts::Unfinished> Whereabouts::unfinished(const Site& site) const {
-  if (order_.fresh) return std::nullopt;
   Unfinished job;
   const auto notes = hosts_notes(site);
   for (const Path& path : notes) {
@@ -106,6 +131,8 @@ std::optional<Whereabouts::Unfinished> Whereabouts::unfinished(const Site& site)
     std::string hosts, folder;
     if (!std::getline(note >> batch_job >> hosts >> std::ws, folder, '\0')) continue;
     const bool requeued = order_.batch_job.requeues != 0 && batch_job == order_.batch_job.id;
+    // A --fresh acts once, however often its batch job is started.
+    if (order_.fresh && !requeued) continue;
     if (path != notes.front() && !requeued && folder != site.folder.root) continue;
     if (job.notes.empty()) job = {hosts, folder};
     job.notes.push_back(path);
@@ -118,7 +145,8 @@ Result<> Whereabouts::check_may_begin(const Site& site) const {
   if (!job || job->hosts == founders_of(site.config)) return {};
   return fail(
       fmt::format("this job was left unfinished in {} on other hosts, and would start over here. To continue "
-                  "it, ask for {}, or carry its checkpoint over. To start over, add --fresh, or remove {}",
+                  "it, ask for {}, or carry its checkpoint over. To start over, give --fresh in a new "
+                  "submission, or remove {}",
                   job->folder, job->hosts, fmt::join(job->notes, " and ")));
 }
 

@@ -21,6 +21,8 @@ class Whereabouts {
   /// Why a job must not start from the beginning here, if the cluster turns out to have had none: its work
   /// was on these hosts' disks, or may be on others whose notes this host cannot see. Empty if it may.
   [[nodiscard]] std::string missing_work(const Site& site) const;
+  /// Why the job must not go on from this cluster's checkpoint: it has since run on others. Empty if it may.
+  [[nodiscard]] std::string later_run(const Site& site) const;
   /// Before this host joins a run. The note lasts as long as the result does.
   [[nodiscard]] std::shared_ptr<void> announce(const Site& site) const;
   /// As missing_work(), for what shows only once all hosts have been announced.
@@ -64,6 +66,9 @@ class Whereabouts {
   [[nodiscard]] Path announcement(const Site& site) const { return path_of("starting", site.config.id); }
   /// One is found by the folder's path. The other needs only its name, since a requeue may change the rest.
   [[nodiscard]] std::array<Path, 2> hosts_notes(const Site& site) const;
+  [[nodiscard]] Path last_run_note(const Site& site) const;
+  /// As LastRun names them.
+  [[nodiscard]] std::string hosts_of(const Site& site) const;
   [[nodiscard]] Path end_note(const Site& site) const { return path_of("finished", site.config.id); }
   [[nodiscard]] Path leave_note(const Site& site) const { return path_of("left", site.config.id); }
   [[nodiscard]] Path visitors_note() const { return place_ / ".fdsm-visitors"; }

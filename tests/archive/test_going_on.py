@@ -1,0 +1,354 @@
+"""A job starts from its own newest state or is refused, and erases nothing else."""
+
+import contextlib
+import os
+import shutil
+import signal
+import sys
+import unittest
+from pathlib import Path
+
+import numpy
+
+from test_archive import ArchiveTest, eventually, flip, steps
+from user import BUILD, FDSM, Background, attempt, cluster, python_on, run
+
+# It adds $ADD in each step up to $LAST, waits for as long as the file "hold" exists, and exits with $STATUS.
+ADDER = """
+import fdsm, os, sys, time
+block = fdsm.attach()
+step = block.restore()
+total = block.array("total", 1, "int64")
+print("begins", step, flush=True)
+for step in range(step + 1, int(os.environ["LAST"]) + 1):
+    total += int(os.environ["ADD"])
+    block.checkpoint(step)
+exec(os.environ.get("AT_THE_END", ""))
+print("total", total[0], flush=True)
+while os.path.exists("hold"):
+    time.sleep(0.02)
+sys.exit(int(os.environ["STATUS"]))
+"""
+FINISH = {"STATUS": 0}
+
+
+class GoingOnTest(ArchiveTest):
+    inside = ()
+
+    def setUp(self):
+        super().setUp()
+        Path("adder.py").write_text(ADDER)
+
+    def adder(self, folder, last, *options, archive=True, name="a", where=None, **env):
+        place = where or ["--size", "4M", *(["--dir", folder] if folder else [])]
+        copies = ["--archive", self.archive] if archive else []
+        env = {"ADD": 1, "STATUS": 3, "LAST": last, **env}
+        job = FDSM, "run", "-n", 1, *place, *copies, *options, "--", sys.executable, "adder.py", name
+        return self.enterContext(Background(*self.inside, "env", *(f"{k}={v}" for k, v in env.items()), *job))
+
+    def assert_adds(self, total, *job, **how):
+        output = self.adder(*job, **how).finish()[1]
+        self.assertEqual(steps("total", output), [total], output)
+        return output
+
+    def assert_turned_away(self, words, *job, **how):
+        status, output = self.adder(*job, **how).finish()
+        self.assertEqual((status, steps("begins", output)), (1, []), output)
+        self.assertIn(words, output)
+
+    def held(self, *job, **how):
+        Path("hold").touch()
+        job = self.adder(*job, **how)
+        job.await_line("total")
+        return job
+
+    def kill(self, *jobs):
+        for job in jobs:
+            job.process.kill()
+        eventually(lambda: not self.survivors(), "the job's processes had gone")
+        Path("hold").unlink()
+
+    def faulty(self, kind):
+        self.fault(kind).touch()
+        return {"LD_PRELOAD": next(BUILD.rglob("libtest-faulty-archive.so")), "FAULTY_ARCHIVE": self.archive}
+
+    def load(self, folder, total):
+        numpy.save("total.npy", numpy.array([total]))
+        with cluster(self.folder / folder):
+            run(FDSM, "load", "--dir", folder, "--restore", "--array", "total", "total.npy")
+
+
+class Checks(GoingOnTest):
+    """A copy gets the checks that a folder gets."""
+
+    def test_a_finished_job_is_not_continued_although_its_copy_was_made_before_the_finish(self):
+        self.assert_adds(2, "first", 2)
+        self.assert_adds(2, "second", 2, "--continue", **FINISH)
+        for folder in "blank", "first":
+            self.assert_turned_away("has finished", folder, 2, "--continue", ADD=7)
+        self.assert_adds(9, "blank", 3, "--resume", ADD=7)
+
+    def test_a_requeued_scripts_first_line_does_not_take_a_later_lines_copy(self):
+        self.assert_adds(2, "first", 2, "--continue", SLURM_JOB_ID=7, **FINISH)
+        self.assert_adds(102, "first", 3, "--resume", SLURM_JOB_ID=7, ADD=100)
+        requeued = {"SLURM_JOB_ID": 7, "SLURM_RESTART_COUNT": 1}
+        self.assert_turned_away("several runs", "blank", 2, "--continue", **requeued)
+
+    def test_a_load_is_not_undone_by_a_copy_from_before_it(self):
+        self.assert_adds(2, "first", 2)
+        self.load("first", 100)
+        job = self.held("first", 2, "--resume")
+        eventually(lambda: self.listed() == [2, 2], "the load was archived")
+        self.kill(job)
+        self.assert_adds(100, "second", 2, "--continue")
+        shutil.rmtree(self.archive / "copy-000002-step-2")
+        self.assert_turned_away("given up", "third", 2, "--continue")
+
+    def test_only_resume_falls_back_to_an_earlier_jobs_copy(self):
+        self.assert_adds(1, "first", 1)
+        self.assert_adds(2, "first", 2, "--resume", name="b")
+        flip(self.file_of(2, "part-0000"))
+        self.assert_turned_away("no copy that can be loaded", "second", 3, "--continue", name="b")
+        self.kill(self.held("second", 3, "--resume", name="b", ADD=10))
+        self.assert_adds(22, "second", 4, "--continue", name="b")
+        self.assertEqual(self.listed()[-1], 4)
+
+
+class Forks(GoingOnTest):
+    def test_another_jobs_checkpoint_is_not_erased_for_a_copy_that_is_further(self):
+        self.assert_adds(1, "first", 1)
+        self.assert_adds(4, "second", 4, "--continue")
+        self.assert_adds(101, "first", 2, "--resume", name="b", archive=False, ADD=100)
+        self.assert_turned_away("another job's copies", "first", 5, "--continue")
+        self.assert_adds(101, "first", 2, "--continue", name="b", archive=False)
+
+    def test_a_folder_past_its_copy_gives_way_to_the_same_job_only_once_that_is_as_far(self):
+        self.assert_adds(1, "first", 1)
+        self.kill(self.held("first", 3, "--continue"))
+        self.assert_adds(2, "second", 2, "--continue")
+        self.assert_turned_away("also gone on elsewhere", "first", 5, "--continue")
+        self.assert_adds(4, "second", 4, "--continue")
+        self.assertIn("begins 4", self.assert_adds(5, "first", 5, "--continue"))
+
+    def test_a_copy_of_the_folder_does_not_pass_for_the_original(self):
+        self.assert_adds(1, "first", 1)
+        shutil.copytree("first", "twin")
+        self.assert_adds(2, "first", 2, "--continue", "--keep", 1, **FINISH)
+        self.assert_adds(9, "twin", 9, "--resume", name="b", archive=False)
+        self.assert_turned_away("another job's copies", "twin", 10, "--continue", "--keep", 1, name="b")
+
+    def test_a_job_that_was_paused_leaves_its_successors_result_alone(self):
+        self.assert_adds(1, "first", 1)
+        job = self.held("first", 9, "--continue", "--keep", 1)
+        job.process.send_signal(signal.SIGSTOP)
+        self.addCleanup(job.process.send_signal, signal.SIGCONT)
+        Path("hold").unlink()
+        self.assert_adds(2, "second", 2, "--resume", name="b", **FINISH)
+        job.process.send_signal(signal.SIGCONT)
+        self.assertIn("step 9 is not in the archive", job.finish()[1])
+        self.assertEqual(self.listed()[-1], 2)
+
+
+class Results(GoingOnTest):
+    def temporary_folders(self):
+        return len(list(self.folder.glob("fdsm-*/cluster.toml")))
+
+    def test_a_temporary_folder_goes_only_once_the_archive_has_the_result(self):
+        self.assertNotIn("not in the archive", self.assert_adds(1, None, 1, **FINISH))
+        self.assertEqual(self.temporary_folders(), 0)
+        output = self.assert_adds(2, None, 2, "--resume", **FINISH, **self.faulty("full"))
+        self.assertIn("are kept in", output)
+        self.assertEqual(self.temporary_folders(), 1)
+
+    def test_stores_after_the_last_checkpoint_are_not_lost_in_silence(self):
+        output = self.assert_adds(6, None, 1, AT_THE_END="total += 5", **FINISH)
+        self.assertIn("result is not in the archive", output)
+        self.assertEqual(self.temporary_folders(), 1)
+
+    def test_a_job_whose_runs_are_all_short_gets_a_copy(self):
+        self.kill(self.held("first", 2))
+        job = self.held("first", 2, "--continue")
+        eventually(lambda: self.listed() == [2], "the first run's work was archived")
+        self.kill(job)
+
+    def test_a_part_that_has_changed_since_it_was_written_is_not_sealed(self):
+        self.assertIn("not as it was written", self.assert_adds(1, "first", 1, **self.faulty("rot")))
+        self.assertEqual(self.listed(), [])
+
+    def test_a_last_copy_that_has_rotted_is_made_again(self):
+        self.assert_adds(1, "first", 1)
+        flip(self.file_of(1, "part-0000"))
+        self.assert_adds(1, "first", 1, "--continue", "--keep", 1, **FINISH)
+        run(FDSM, "archive", "--verify", self.archive)
+
+
+class Neighbours(GoingOnTest):
+    def test_files_that_fdsm_did_not_write_stay(self):
+        users = [self.archive / "writer-3" / name for name in ("ice.nc", "part-0000")]
+        users[0].parent.mkdir(parents=True)
+        for file in users:
+            file.write_text("a year")
+        self.assert_adds(1, "first", 1)
+        self.file_of(1, "analysis.nc").write_text("by hand")
+        self.assert_adds(2, "first", 2, "--continue", "--keep", 1)
+        self.assertEqual(self.listed(), [2])
+        users += self.archive.glob("left-from-copy-000001-step-1-*/*")
+        self.assertEqual([file.read_text() for file in users], ["a year", "a year", "by hand"])
+
+    def test_a_job_does_not_write_among_copies_that_appear_after_its_start(self):
+        self.assert_adds(9, "first", 9, **FINISH)
+        self.archive.rename("unmounted")
+        job = self.held("second", 2, "--keep", 1, name="b")
+        self.archive.rename("covered")
+        Path("unmounted").rename(self.archive)
+        Path("hold").unlink()
+        self.assertIn("copies of another job", job.finish()[1])
+        self.assertEqual(self.listed(), [9])
+
+
+class Mounts(GoingOnTest):
+    def test_a_missing_parent_is_not_taken_for_an_empty_archive(self):
+        self.archive = self.folder / "mnt" / "user" / "run"
+        self.assert_turned_away("out of reach", "first", 1, "--continue")
+        self.assertFalse(Path("mnt").exists())
+
+    def test_nor_is_an_empty_mount_point(self):
+        for folder in "mnt", "shared":
+            os.mkdir(folder)
+        self.inside = "unshare", "-m", "sh", "-c", 'mount --bind shared mnt && exec "$@"', "sh"
+        if attempt(*self.inside, "true")[0] != 0:
+            self.skipTest("it needs a mount namespace")
+        self.archive = self.folder / "mnt" / "run"
+        self.assert_adds(1, "first", 1)
+        self.inside = ()
+        self.assert_turned_away("nothing is mounted", "blank", 2, "--continue")
+        self.assertIn("step 2 is not in the archive", self.assert_adds(2, "first", 2, "--continue"))
+        self.assertEqual(os.listdir("mnt"), [])
+
+
+class Loads(GoingOnTest):
+    def test_a_branch_that_never_restores_is_not_started_again_on_its_own_changes(self):
+        self.assert_adds(1, "first", 1)
+        Path("adder.py").write_text(ADDER.replace("block.restore()", "0"))
+        once = "total += 100; block.sync()\n"
+        once += "os.path.exists('died') or os.mkdir('died') or os.kill(os.getpid(), 9)"
+        status, output = self.adder("second", 0, "--from", 1, AT_THE_END=once).finish()
+        self.assertEqual((status, steps("total", output)), (137, []), output)
+
+    def test_a_copy_replaces_a_block_that_was_only_read_and_none_that_was_written(self):
+        self.assert_adds(1, "first", 1)
+        with cluster(self.folder / "read", 5, "4M") as folder:
+            with python_on(folder, 0, "block.read(1 << 20, 8)") as outsider:
+                self.assertEqual(outsider.finish(), (0, ""))
+            self.assert_adds(1, folder, 1, "--continue")
+        with cluster(self.folder / "written", 5, "4M") as folder:
+            with python_on(folder, 0, "block.write(1 << 20, b'survey')") as outsider:
+                self.assertEqual(outsider.finish(), (0, ""))
+            for options in ["--continue"], ["--from", 1]:
+                self.assert_turned_away("written outside any job", folder, 2, *options)
+
+    def test_a_cluster_in_memory_is_replaced_by_one_in_memory(self):
+        self.assert_adds(1, "first", 1, "--durability", "memory")
+        self.assert_adds(2, "first", 2, "--continue")
+        self.assertIn('durability = "memory"', Path("first/cluster.toml").read_text())
+
+
+class OnHosts(GoingOnTest):
+    def setUp(self):
+        super().setUp()
+        self.list_hosts(5)
+
+    def list_only(self, hosts, slots=1):
+        self.host_file.write_text("".join(f"{self.prefix}{host + 1} slots={slots}\n" for host in hosts))
+
+    def on(self, hosts, *job, **how):
+        return [self.adder(None, *job, where=self.where(host), **how) for host in hosts]
+
+    def output_on(self, hosts, *job, slots=1, **how):
+        self.list_only(hosts, slots)
+        return "".join(launcher.finish()[1] for launcher in self.on(hosts, *job, **how))
+
+    def assert_one_is_turned_away(self, words, launchers):
+        """The others may wait for it."""
+        eventually(lambda: any(one.process.poll() is not None for one in launchers), "a launcher had left")
+        for launcher in launchers:
+            launcher.process.terminate()
+        output = "".join(launcher.finish()[1] for launcher in launchers)
+        self.assertEqual(steps("begins", output), [], output)
+        self.assertIn(words, output)
+
+
+class Clusters(OnHosts):
+    def test_a_sound_cluster_is_not_dropped_for_one_new_host_nor_for_other_names(self):
+        self.assertIn("archived step 1", self.output_on(range(3), 1, slots=3))
+        line = 2, "--continue", "--give-up-after", "20s"
+        self.list_only([0, 1, 3], 3)
+        self.assert_one_is_turned_away("is not a host of", self.on([0], *line))
+        self.dir_of(1).rename(self.dir_of(4))
+        self.list_only([4, 5, 6], 3)
+        self.assert_one_is_turned_away("is not a host of", self.on([4], *line))
+        self.assertEqual(list(self.folder.glob("host-*/left-behind")), [])
+
+    def test_nor_for_notes_that_blank_hosts_have_left_behind(self):
+        self.assertIn("archived step 1", self.output_on(range(5), 1))
+        for host in 2, 3, 4:
+            self.dir_of(host).rename(f"unmounted-{host}")
+        Path("hold").touch()
+        blank = self.on([2, 3, 4], 2, "--continue")
+        eventually(lambda: len(list(self.archive.glob(".blank-" + 16 * "?"))) == 3, "all had left notes")
+        self.kill(*blank)
+        sound = self.on([0, 1], 2, "--continue", "--give-up-after", "15s")
+        output = "".join(host.finish()[1] for host in sound)
+        self.assertEqual(list(self.archive.glob(".lost-*")), [], output)
+
+    def test_a_new_leader_claims_the_archive_at_once(self):
+        Path("hold").touch()
+        hosts = self.on(range(5), 1)
+        hosts[0].await_line("total")
+        hosts[0].process.kill()
+
+        def holders():
+            with contextlib.suppress(OSError):
+                return [file.read_text() for file in self.archive.glob("writer-*/holder")]
+
+        eventually(lambda: "host-1" in str(holders()), "the second host had claimed it")
+        self.assert_turned_away("another job is writing", "other", 1, name="b")
+        self.kill(*hosts)
+
+
+class Notes(OnHosts):
+    def test_old_hosts_do_not_revive_a_run_that_fresh_has_replaced(self):
+        old, new, how = [0, 1], [2, 3], {"archive": False}
+        self.assertIn("total 100", self.output_on(old, 1, slots=3, ADD=100, **how))
+        for options, status in (["--fresh"], 3), (["--continue"], 0):
+            self.assertIn("total 2", self.output_on(new, 2, *options, slots=3, STATUS=status, **how))
+            self.list_only(old, 3)
+            self.assert_one_is_turned_away("has since run on", self.on(old, 3, "--continue", **how))
+        self.assertIn("total 3", self.output_on(old, 3, "--fresh", slots=3, **how))
+
+    def dir_of(self, host):
+        return self.folder / f"{self.prefix}{host + 1}"
+
+    def test_a_requeued_fresh_does_not_start_over_on_a_blank_disk(self):
+        self.assert_adds(1, "first", 1, "--fresh", archive=False, SLURM_JOB_ID=7)
+        shutil.rmtree("first")
+        requeued = {"archive": False, "SLURM_RESTART_COUNT": 1}
+        self.assert_turned_away("none of its work", "first", 2, "--fresh", SLURM_JOB_ID=7, **requeued)
+        self.assert_adds(2, "first", 2, "--fresh", SLURM_JOB_ID=8, **requeued)
+
+    def test_nor_does_a_branch_that_has_no_archive_of_its_own(self):
+        self.assert_adds(1, "first", 1)
+        self.assert_adds(3, "branch", 3, "--from", 1, "--continue", SLURM_JOB_ID=7)
+        shutil.rmtree("branch")
+        self.assert_turned_away("none of its work", "branch", 4, "--from", 1, "--continue", SLURM_JOB_ID=8)
+
+    def test_a_host_that_sees_a_copy_keeps_the_first_from_starting_over(self):
+        self.assert_adds(1, "first", 1)
+        self.list_only([0, 1], 3)
+        second = self.on([1], 2, "--continue")
+        self.archive = self.folder / "covered"
+        self.assert_one_is_turned_away("other hosts see copies", self.on([0], 2, "--continue") + second)
+
+
+if __name__ == "__main__":
+    unittest.main()
