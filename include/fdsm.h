@@ -114,6 +114,9 @@ int fdsm_protect(fdsm_t* dsm, const char* name, void* pointer, size_t bytes);
  * the checkpoint, or this call does if it comes later. Every rank that writes to it must call this first.
  * What it held before the job first kept it is never cut, and nor is a file that has been replaced. */
 int fdsm_keep_file(fdsm_t* dsm, const char* path);
+/* The same, for one that is written through a buffer which fdsm cannot see. flush(stream) returns zero for
+ * success. It is called now, before each restore, and after the functions of fdsm_before_checkpoint. */
+int fdsm_keep_stream(fdsm_t* dsm, const char* path, int (*flush)(void* stream), void* stream);
 
 enum { FDSM_SUM = 1, FDSM_MIN = 2, FDSM_MAX = 3 };
 /* A barrier that also combines every rank's `count` elements of `type`, such as FDSM_FLOAT64, and leaves the

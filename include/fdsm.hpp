@@ -294,16 +294,7 @@ class Block {
   /// Each checkpoint begins with `function`, until the Block is gone. What that throws, the checkpoint
   /// throws.
   void before_checkpoint(std::function<void()> function) {
-    const std::lock_guard lock{functions_mutex()};
-    const auto call = [](void* kept) noexcept {
-      try {
-        return (*static_cast<std::function<void()>*>(kept))(), 0;
-      } catch (...) {
-        return thrown() = std::current_exception(), 1;
-      }
-    };
-    check(fdsm_before_checkpoint(handle(), call,
-                                 &dsm_.get_deleter().functions.emplace_front(std::move(function))));
+    check(fdsm_before_checkpoint(handle(), call_kept, keep(std::move(function))));
   }
   void checkpoint_wait() { check(fdsm_checkpoint_wait(handle())); }
   void protect(const std::string& name, void* pointer, std::size_t bytes) {
@@ -327,25 +318,19 @@ class Block {
   void unprotect(const std::string& name) { protect(name, nullptr, 0); }
   void keep_file(const std::string& path) { check(fdsm_keep_file(handle(), path.c_str())); }
   /// Also flushes the stream that writes to it, such as a std::ofstream, which must outlive the last
-  /// checkpoint.
+  /// checkpoint and restore.
   template <class Stream>
   void keep_file(const std::string& path, Stream& stream) {
     const auto flush = [&stream, path] {
       if (!stream.flush()) throw std::runtime_error{"cannot flush " + path};
     };
-    flush();
-    keep_file(path);
-    before_checkpoint(flush);
-    const std::lock_guard lock{functions_mutex()};
-    dsm_.get_deleter().flushes.emplace_front(flush);
+    void* const kept = keep(flush);
+    rethrowing([&] { return fdsm_keep_stream(handle(), path.c_str(), call_kept, kept); });
   }
   /// Returns the step of the checkpoint.
   std::uint64_t restore() {
-    if (const std::lock_guard lock{functions_mutex()}; dsm_ != nullptr) {
-      for (const auto& flush : dsm_.get_deleter().flushes) flush();
-    }
     std::uint64_t step = 0;
-    check(fdsm_restore(handle(), &step));
+    rethrowing([&] { return fdsm_restore(handle(), &step); });
     return step;
   }
 
@@ -376,17 +361,35 @@ class Block {
     return last;
   }
 
-  void take(int (*checkpoint)(fdsm_t*, std::uint64_t), std::uint64_t step) {
+  void* keep(std::function<void()> function) {
+    const std::lock_guard lock{functions_mutex()};
+    return &dsm_.get_deleter().functions.emplace_front(std::move(function));
+  }
+
+  static int call_kept(void* kept) noexcept {
+    try {
+      return (*static_cast<std::function<void()>*>(kept))(), 0;
+    } catch (...) {
+      return thrown() = std::current_exception(), 1;
+    }
+  }
+
+  template <class Call>
+  static void rethrowing(Call call) {
     thrown() = nullptr;
-    const int code = checkpoint(handle(), step);
-    if (thrown()) std::rethrow_exception(std::exchange(thrown(), nullptr));
+    const int code = call();
+    if (const auto theirs = std::exchange(thrown(), nullptr); theirs && code != FDSM_OK)
+      std::rethrow_exception(theirs);
     check(code);
+  }
+
+  void take(int (*checkpoint)(fdsm_t*, std::uint64_t), std::uint64_t step) {
+    rethrowing([&] { return checkpoint(handle(), step); });
   }
 
   struct Detach {
     void operator()(fdsm_t* dsm) const noexcept { fdsm_detach(dsm); }
     std::forward_list<std::function<void()>> functions;  ///< They must outlive the handle.
-    std::forward_list<std::function<void()>> flushes;    ///< Of kept files.
   };
   std::unique_ptr<fdsm_t, Detach> dsm_;
 };

@@ -117,6 +117,8 @@ module fdsm
     end subroutine
   end interface
 
+  include 'runtime.inc'
+
 contains
 
   ! The cause of this thread's last failed call, in words.

@@ -11,7 +11,8 @@ target_sources(fdsm PRIVATE ../collective/course.cpp ../collective/lane_meetings
                             ../collective/tally.cpp ../collective/call_names.cpp)
 add_library(fdsm::fdsm ALIAS fdsm)
 target_link_libraries(fdsm PRIVATE fdsm_arrays fdsm_cipher fdsm_job fdsm_client_core fdsm_userfault ${CMAKE_DL_LIBS})
-target_include_directories(fdsm INTERFACE $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}> PRIVATE ${xxhash_INCLUDE_DIRS})
+target_include_directories(fdsm INTERFACE $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>
+                                PRIVATE ${xxhash_INCLUDE_DIRS} ${ZLIB_INCLUDE_DIRS})
 # It is never unloaded, because it leaves a signal handler behind. It binds at once, because its guard must
 # not wait for the loader's lock.
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

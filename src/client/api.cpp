@@ -57,6 +57,7 @@ int fdsm_detach(fdsm_t* dsm) {
     if (self.link->inherited())
       return fail(Outcome::invalid, "a child of fork cannot use its parent's handle");
     vouching::vouch(vouching::Occasion::end);
+    const Result<> output = self.private_state.keeps_files() ? KeptPath::finish_all() : Result<>{};
     // A detach that waits for a stalled node must not be stopped by the mapping's guard.
     const bool mapped = self.mapping != nullptr;
     if (mapped && !self.place->in_job) {
@@ -73,8 +74,10 @@ int fdsm_detach(fdsm_t* dsm) {
     });
     if (mapped && !self.link->usable()) self.link->end();
     if (code == FDSM_OK) self.link->member().detached();
+    if (code == FDSM_OK) writer_guard::outlive(*self.link);
+    writer_guard::end_with(*self.link);
     delete &self;
-    return code;
+    return code != FDSM_OK || output ? code : fail(Outcome::invalid, output.error().message);
   });
 }
 

@@ -35,7 +35,12 @@ Result<> check_for_tools() {
   return {};
 }
 
-Result<> look_at_program() {
+}  // namespace
+
+Result<bool> prepare_for_guard() {
+  // A child of fork has what its parent did with the loader, and must keep out of it: another thread of the
+  // parent may have left it locked, or half way through a change.
+  if (inheritance::is_heir()) return sees_threads.load();
   FDSM_TRY(check_for_tools());
   const std::optional<bool> sees = sees_new_threads();
   if (!sees) {
@@ -43,11 +48,8 @@ Result<> look_at_program() {
         "the library was loaded after libc, and this system forbids rebinding the program's calls; set "
         "LD_PRELOAD=libfdsm.so.0");
   }
-  sees_threads = *sees;
-  return {};
+  return sees_threads = *sees;
 }
-
-}  // namespace
 
 const Mapping* Mapping::current() { return in_block(block_address) ? latest.load() : nullptr; }
 
@@ -65,10 +67,7 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
   Caller caller{link_, timeout};
   const auto in_time = [&] { return (outcome = caller.standing()) == Outcome::ok; };
   if (!in_time()) return fail("no node");
-  // A child of fork has what its parent did with the loader, and must keep out of it: another thread of the
-  // parent may have left it locked, or half way through a change.
-  const bool uses_loader = !inheritance::is_heir();
-  if (uses_loader) FDSM_TRY(look_at_program());
+  FDSM_TRY(prepare_for_guard());
   FDSM_TRY(link_.member().tie());
 
   // Closed to all access until it is watched and guarded.
@@ -108,10 +107,11 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
   link_.channel().mapped = true;
   inheritance::check_estate(link_);
   if (!in_time()) return fail("no node");
+  relief_.emplace();
   auto guard = Guard::start(link_, userfault_.fd(), sees_threads, in_time);
   FDSM_TRY(guard);
   guard_ = std::move(*guard);
-  if (uses_loader) follow_loading();
+  if (!inheritance::is_heir()) follow_loading();
   if (const auto watched = views.start(); !watched) {
     outcome = static_cast<Outcome>(arrays::report(watched.error()));
     return fail("no views");

@@ -4,9 +4,13 @@
 #include "client/arrays/views.h"
 #include "client/guard/guard.h"
 #include "client/lanes/direct.h"
+#include "client/output/writer_guard.h"
 #include "paging/userfault.h"
 
 namespace fdsm {
+
+/// Puts the library in front of libc. Says whether it then sees every new thread.
+[[nodiscard]] Result<bool> prepare_for_guard();
 
 /// Destroying it unmaps the block. The node keeps, and saves, what was stored.
 class Mapping {
@@ -36,6 +40,7 @@ class Mapping {
   // In this order, so that the block is unmapped before it loses either protection.
   /// Kept open, because once the last copy is closed, as by the node's death, absent pages read as zeros.
   Userfault userfault_;
+  std::optional<writer_guard::Relief> relief_;
   std::unique_ptr<Guard> guard_;
   Region nameplate_;
   Region region_;

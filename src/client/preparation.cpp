@@ -1,5 +1,6 @@
 #include "client/preparation.h"
 
+#include "arrays/connected.h"
 #include "client/attachment.h"
 #include "client/output/flushing.h"
 
@@ -8,29 +9,57 @@ namespace {
 
 constinit thread_local bool prepares = false;
 
-Result<> call_and_flush(std::size_t processes) {
-  std::vector<Preparations::Callback> callbacks;
+using Callback = Preparations::Callback;
+
+Result<> run(const Callback& callback, const std::string& giver) {
+  const int status = callback.function(callback.argument);
+  return status == 0 ? Result<>{}
+                     : fail("a function that " + giver + " was given returned " + std::to_string(status));
+}
+
+std::vector<Callback> all_of(std::vector<Callback> Preparations::* list) {
+  std::vector<Callback> callbacks;
   Listing::visit_all([&](Attachment& other) {
     const std::lock_guard lock{other.preparations.mutex};
-    std::ranges::copy(other.preparations.callbacks, std::back_inserter(callbacks));
+    std::ranges::copy(other.preparations.*list, std::back_inserter(callbacks));
   });
-  for (const auto& [function, argument] : callbacks) {
-    if (const int status = function(argument); status != 0)
-      return fail("a function that fdsm_before_checkpoint was given returned " + std::to_string(status));
-  }
-  return flushing::flush_output(processes);
+  return callbacks;
+}
+
+Result<> flush_named_streams() {
+  for (const Callback& flush : all_of(&Preparations::flushes)) FDSM_TRY(run(flush, "fdsm_keep_stream"));
+  return {};
+}
+
+int prepare(const std::string& refusal, const std::function<Result<>()>& stages) {
+  const AtExit prepared{[before = std::exchange(prepares, true)] { prepares = before; }};
+  const Result<> done = stages();
+  return done ? int{FDSM_OK} : fail(Outcome::invalid, refusal + done.error().message);
 }
 
 }  // namespace
 
 bool is_preparing() { return prepares; }
 
+// Each stage may write into the buffers of the next.
 int prepare_checkpoint(std::size_t processes) {
   if (prepares) return fail(Outcome::invalid, "a function that runs before a checkpoint cannot take one");
-  prepares = true;
-  const AtExit prepared{[] { prepares = false; }};
-  const Result<> done = call_and_flush(processes);
-  return done ? int{FDSM_OK} : fail(Outcome::invalid, "no checkpoint was taken: " + done.error().message);
+  return prepare("no checkpoint was taken: ", [=]() -> Result<> {
+    for (const Callback& callback : all_of(&Preparations::callbacks))
+      FDSM_TRY(run(callback, "fdsm_before_checkpoint"));
+    FDSM_TRY(flush_named_streams());
+    return flushing::flush_output(processes);
+  });
+}
+
+int prepare_cut(bool has_stepped) {
+  const auto callbacks =
+      has_stepped && !prepares ? all_of(&Preparations::callbacks) : std::vector<Callback>{};
+  return prepare("nothing was restored: ", [&] {
+    // The program may be going back just because one of these has failed.
+    for (const auto& [function, argument] : callbacks) function(argument);
+    return flush_named_streams().and_then(flushing::flush_streams);
+  });
 }
 
 }  // namespace fdsm
@@ -45,6 +74,26 @@ int fdsm_before_checkpoint(fdsm_t* dsm, int (*function)(void*), void* argument) 
     } else {
       std::erase_if(callbacks, [&](const auto& callback) { return callback.argument == argument; });
     }
+    return FDSM_OK;
+  });
+}
+
+int fdsm_keep_file(fdsm_t* dsm, const char* path) { return fdsm_keep_stream(dsm, path, nullptr, nullptr); }
+
+int fdsm_keep_stream(fdsm_t* dsm, const char* path, int (*flush)(void*), void* stream) {
+  using namespace fdsm;
+  return with_attachment(dsm, [&](Attachment& self) -> int {
+    if (path == nullptr) return given_null("fdsm_keep_file");
+    if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
+    auto file = KeptFile::at(path);
+    if (!file) return arrays::report(file.error());
+    const Callback callback{flush, stream};
+    if (const Result<> flushed = flush != nullptr ? run(callback, "fdsm_keep_stream") : Result<>{}; !flushed)
+      return fail(Outcome::invalid, flushed.error().message);
+    if (const int code = self.private_state.keep_file(self, std::move(*file)); code != FDSM_OK) return code;
+    const std::lock_guard lock{self.preparations.mutex};
+    auto& flushes = self.preparations.flushes;
+    if (flush != nullptr && std::ranges::count(flushes, callback) == 0) flushes.push_back(callback);
     return FDSM_OK;
   });
 }

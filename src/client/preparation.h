@@ -6,21 +6,26 @@
 
 namespace fdsm {
 
-/// Those that fdsm_before_checkpoint has given one handle.
+/// The functions that fdsm_before_checkpoint and fdsm_keep_stream have given one handle.
 struct Preparations {
   struct Callback {
     int (*function)(void*);
     void* argument;
+    bool operator==(const Callback&) const = default;
   };
   std::mutex mutex;
   std::vector<Callback> callbacks;
+  std::vector<Callback> flushes;
 };
 
 /// Calls the functions of all the process's handles, and flushes its output. Those may call
 /// the library, so hold nothing. Do not repeat it for a checkpoint that has timed out, which holds back their
 /// stores. Returns a code of the C API.
 [[nodiscard]] int prepare_checkpoint(std::size_t processes);
-/// Whether this thread is in the middle of that.
+/// The same before a restore, or what is still in a buffer would outlast the cut. Until the program has begun
+/// its steps, the functions of fdsm_before_checkpoint are left out, since what they use may not exist yet.
+[[nodiscard]] int prepare_cut(bool has_stepped);
+/// Whether this thread is in the middle of either.
 [[nodiscard]] bool is_preparing();
 
 }  // namespace fdsm

@@ -378,7 +378,7 @@ class Flushing(UserTest):
               CHECK(H5Fclose(file) >= 0 && H5Dwrite(data, H5T_NATIVE_INT, 0, 0, 0, &value) >= 0);
               checkpoint_and_die();
             }"""
-        shared = flags_of("hdf5")
+        shared = flags_of("hdf5-serial")
         static = ["-Wl,-Bstatic", *shared, "-Wl,-Bdynamic", "-lcrypto", "-lcurl", "-lsz", "-lz", "-lm"]
         for flags in (shared, static):
             with self.subTest(flags[0]):
@@ -423,7 +423,7 @@ class Flushing(UserTest):
               append(files[0]), append(files[1]), H5Gcreate2(plain, "energy", 0, 0, 0);
               CHECK(fdsm_attach(NULL, &dsm) == FDSM_OK);
               checkpoint_and_die();
-            }""", *flags_of("netcdf"), *flags_of("hdf5"))
+            }""", *flags_of("netcdf"), *flags_of("hdf5-serial"))
         self.output_of(program, status=0)
         reader = self.build("reader.cpp", NETCDF_READER, *flags_of("netcdf"))
         for index in range(2):
@@ -446,7 +446,7 @@ class Flushing(UserTest):
               puts(fdsm_last_error());
               setenv("FDSM_FLUSH", "all", 1);
               checkpoint_and_die();
-            }""", *flags_of("netcdf"), *flags_of("hdf5"))
+            }""", *flags_of("netcdf"), *flags_of("hdf5-serial"))
         self.assertIn("0.nc (inherited through fork)", self.output_of(program, status=0))
         run(self.build("reader.cpp", NETCDF_READER, *flags_of("netcdf")), self.folder / "0.nc")
         self.assertIn("1.h5 (inherited through fork)", self.output_of(program, "hdf5", status=0))
@@ -541,7 +541,7 @@ class Flushing(UserTest):
               H5Gcreate2(file, "group", 0, 0, 0);
               H5Literate(file, H5_INDEX_NAME, H5_ITER_INC, NULL, linger, stage);
               return NULL;
-            }""", "-shared", "-fPIC", *flags_of("hdf5"))
+            }""", "-shared", "-fPIC", *flags_of("hdf5-serial"))
         # It tells a flush that has overtaken the call, as a thread-safe HDF5 would hide that.
         program = self.build("loads.c", C_HEAD + r"""
             static _Atomic int stage;

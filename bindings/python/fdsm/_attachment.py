@@ -32,6 +32,7 @@ class Attachment:
         self.callbacks = Callbacks(handle)
         self.protected: dict[str, NDArray[Any]] = {}
         self.kept_files = KeptFiles()
+        self.flush_kept_files = self.callbacks.for_c(self.kept_files.flush)
 
     def __del__(self, getpid: Callable[[], int] = os.getpid, library: ctypes.CDLL = c) -> None:
         # The defaults outlive this module at exit. A forked child does not own its parent's attachment.

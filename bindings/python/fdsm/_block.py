@@ -344,8 +344,6 @@ class Block:
         if not callable(function):
             raise Invalid(f"before_checkpoint takes a function, not {type(function).__name__}")
         self._open.callbacks.add(function)
-        if self._open.kept_files.paths:  # The function may write to one.
-            self._open.callbacks.add(self._open.kept_files.flush)
 
     def protect(self, name: str, data: NDArray[Any] | bytearray | memoryview) -> None:
         """Makes a private array, or any writable buffer, a part of this rank's checkpoints.
@@ -371,17 +369,14 @@ class Block:
 
     def keep_file(self, path: str | os.PathLike[str]) -> None:
         """Checkpoints flush and sync this appended file. restore() cuts it back, or this call, if later."""
-        files = self._open.kept_files
-        if not files.paths:
-            self._open.callbacks.add(files.flush)
-        files.paths.add(os.path.realpath(text(path)))
-        files.flush()
-        self._open.call(c.fdsm_keep_file, text(path))
+        self._open.kept_files.paths.add(os.path.realpath(text(path)))
+        with raising_theirs():
+            self._open.call(c.fdsm_keep_stream, text(path), self._open.flush_kept_files, None)
 
     def restore(self) -> int:
         """Puts the block back to the last checkpoint and returns its step. With none, takes one as step 0."""
-        self._open.kept_files.flush()
-        return self._word(c.fdsm_restore)
+        with raising_theirs():
+            return self._word(c.fdsm_restore)
 
     def counter(self, name: str) -> int:
         """What this process's node has done since it started, such as "saves"."""

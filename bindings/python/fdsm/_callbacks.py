@@ -19,6 +19,9 @@ class Callbacks:
         self._for_c: list[object] = []
 
     def add(self, function: Callable[[], object]) -> None:
+        check(c.fdsm_before_checkpoint(self._handle, self.for_c(function), None))
+
+    def for_c(self, function: Callable[[], object]) -> object:
         key, functions = object(), self._functions
 
         def call(_: object) -> int:
@@ -32,7 +35,7 @@ class Callbacks:
 
         functions[key] = function
         self._for_c.append(for_c := Callback(call))
-        check(c.fdsm_before_checkpoint(self._handle, for_c, None))
+        return for_c
 
     def clear(self) -> None:
         """They may refer to views, which would keep the handle."""
@@ -41,7 +44,7 @@ class Callbacks:
 
 @contextlib.contextmanager
 def raising_theirs() -> Iterator[None]:
-    """For a checkpoint."""
+    """For a call that runs them."""
     vars(_thread).clear()
     try:
         yield

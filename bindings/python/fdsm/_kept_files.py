@@ -4,10 +4,17 @@ import contextlib
 import gc
 import io
 import os
+import sys
+import threading
+import traceback
 from collections.abc import Iterable
+from typing import Any
 from weakref import WeakSet
 
+from ._errors import Invalid
+
 _Inode = tuple[int, int]
+_UNFLUSHABLE = {"bz2": "BZ2File", "lzma": "LZMAFile"}
 
 
 def _inode(file: int | bytes) -> _Inode | None:
@@ -18,28 +25,64 @@ def _inode(file: int | bytes) -> _Inode | None:
     return status.st_dev, status.st_ino
 
 
-def _descriptor(stream: io.IOBase) -> int | None:
+def _descriptor(stream: io.IOBase) -> int:
     with contextlib.suppress(OSError, ValueError, AttributeError):
         return stream.fileno()
-    return None
+    return -1
+
+
+def _classes(**names: str) -> tuple[type, ...]:
+    """Those whose modules the program has imported."""
+    found = (getattr(sys.modules.get(module), name, None) for module, name in names.items())
+    return tuple(kind for kind in found if kind is not None)
+
+
+def _file_objects(things: list[Any]) -> Iterable[io.IOBase]:
+    """Asking any other kind of stream for its descriptor may have effects."""
+    known = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
+    known_too = _classes(gzip="GzipFile", **_UNFLUSHABLE)
+    kinds = {kind for kind in set(map(type, things)) if issubclass(kind, known + known_too)}
+    return (thing for thing in things if type(thing) in kinds)
+
+
+def _local_variables() -> list[object]:
+    tops = sys._current_frames()
+    tops[threading.get_ident()] = sys._getframe(2)  # A cycle through these two would keep files open.
+    frames = [frame for top in tops.values() for frame, _ in traceback.walk_stack(top)]
+    return [thing for frame in frames for thing in list(frame.f_locals.values())]
+
+
+def _within_reach() -> list[object]:
+    """The collector does not list what gc.freeze() has set apart, and nothing can put that back as it was."""
+    found: dict[int, object] = {}
+    things: list[object] = gc.get_objects() + [sys.modules] + _local_variables()
+    while new := {id(thing): thing for thing in things if id(thing) not in found and gc.is_tracked(thing)}:
+        found.update(new)
+        things = gc.get_referents(*new.values())
+    return list(found.values())
 
 
 class KeptFiles:
     def __init__(self) -> None:
         self.paths: set[bytes] = set()
         self._streams: WeakSet[io.IOBase] = WeakSet()
+        self._frozen = 0
 
     def flush(self) -> None:
         """Finds the file objects that are open on those paths, however the program came by them."""
-        if not self.paths:
+        inodes = {_inode(path): path for path in list(self.paths)}
+        descriptors = map(int, os.listdir("/proc/self/fd"))
+        paths = {fd: inodes[inode] for fd in descriptors if (inode := _inode(fd)) and inode in inodes}
+        if not paths:
             return
-        inodes = set(map(_inode, list(self.paths))) - {None}
-        descriptors = {fd for fd in map(int, os.listdir("/proc/self/fd")) if _inode(fd) in inodes}
-        streams: Iterable[io.IOBase] = list(self._streams)
-        # Looking at every object takes long, so it is done only for a descriptor that is new.
-        if not descriptors <= set(map(_descriptor, streams)):
-            kinds = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO
-            streams = (thing for thing in gc.get_objects() if issubclass(type(thing), kinds))
-        self._streams = WeakSet(stream for stream in streams if _descriptor(stream) in descriptors)
+        # A new wrapper may be put round an old file at any time. The slower search is not needed for that.
+        frozen = gc.get_freeze_count()
+        self._streams.update(_file_objects(gc.get_objects() if frozen == self._frozen else _within_reach()))
+        self._frozen = frozen
         for stream in list(self._streams):
+            if (path := paths.get(_descriptor(stream))) is None or not stream.writable():
+                continue
+            if isinstance(stream, _classes(**_UNFLUSHABLE)):
+                kind = type(stream).__name__
+                raise Invalid(f"a {kind} cannot be flushed; close {os.fsdecode(path)} first, or use gzip")
             stream.flush()

@@ -83,7 +83,7 @@ _SIGNATURES: dict[str, tuple[type, list[type]]] = {
     "before_checkpoint": (c_int, [c_void_p, Callback, c_void_p]),
     "restore": (c_int, [c_void_p, _WORD]),
     "protect": (c_int, [c_void_p, c_char_p, c_void_p, c_size_t]),
-    "keep_file": (c_int, [c_void_p, c_char_p]),
+    "keep_stream": (c_int, [c_void_p, c_char_p, Callback, c_void_p]),
     "allreduce": (c_int, [c_void_p, c_void_p, c_size_t, c_int, c_int]),
     "broadcast": (c_int, [c_void_p, c_void_p, c_size_t, c_int]),
     "array_create": (c_int, [c_void_p, c_char_p, c_int, c_int, _WORD, _ENTRY]),

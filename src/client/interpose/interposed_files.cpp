@@ -16,6 +16,7 @@
 
 #include "client/interpose/bounce.h"
 #include "client/interpose/interposed.h"
+#include "client/output/kept_paths.h"
 
 extern "C" [[noreturn]] void __chk_fail();  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-dcl*)
 
@@ -198,8 +199,11 @@ ssize_t read(int fd, void* buffer, size_t bytes) {
 }
 
 ssize_t write(int fd, const void* buffer, size_t bytes) {
-  return pass({Way::out, fd}, buffer, bytes,
-              [&](void* piece, size_t length, off_t) { return next_write(fd, piece, length); });
+  return pass({Way::out, fd}, buffer, bytes, [&](void* piece, size_t length, off_t) {
+    KeptPath* const kept = KeptPath::appended_through(fd);
+    return KeptPath::note_write(
+        fd, kept != nullptr ? kept->appender.write(piece, length) : next_write(fd, piece, length));
+  });
 }
 
 ssize_t pread(int fd, void* buffer, size_t bytes, off_t offset) {
@@ -210,7 +214,7 @@ ssize_t pread(int fd, void* buffer, size_t bytes, off_t offset) {
 
 ssize_t pwrite(int fd, const void* buffer, size_t bytes, off_t offset) {
   return pass({Way::out, fd, true}, buffer, bytes, [&](void* piece, size_t length, off_t done) {
-    return next_pwrite(fd, piece, length, offset + done);
+    return KeptPath::note_write(fd, next_pwrite(fd, piece, length, offset + done));
   });
 }
 
@@ -255,7 +259,7 @@ ssize_t readv(int fd, const iovec* list, int count) {
 }
 
 ssize_t writev(int fd, const iovec* list, int count) {
-  if (!in_block(buffers_of(list, count))) return next_writev(fd, list, count);
+  if (!in_block(buffers_of(list, count))) return KeptPath::note_write(fd, next_writev(fd, list, count));
   return bounce({Way::out, fd}, buffers_of(list, count),
                 [&](void* piece, size_t length, off_t) { return next_write(fd, piece, length); });
 }

@@ -4,23 +4,71 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
-#include "client/guard/thread_list.h"
+#include <atomic>
+
+#include "client/connection/file_mark.h"
+#include "system/files.h"
 
 namespace fdsm {
 namespace {
 
 constexpr std::uint64_t digested_bytes = 64 << 10;
 
+/// A descriptor that stays open for good: closing any of a file's ends all the process's locks on that file.
+struct Held {
+  FileMark mark;
+  const Held* older;
+};
+constinit std::atomic<const Held*> last_held{nullptr};
+
+int find_held(const auto& matches) {
+  for (const Held* held = last_held; held != nullptr; held = held->older) {
+    if (matches(held->mark.fd()) && held->mark.intact()) return held->mark.fd();
+  }
+  return -1;
+}
+
+int held_for(const struct stat& file, int access) {
+  return find_held([&](int descriptor) {
+    struct stat other{};
+    return ::fstat(descriptor, &other) == 0 && other.st_dev == file.st_dev && other.st_ino == file.st_ino &&
+           (::fcntl(descriptor, F_GETFL) & O_ACCMODE) == access;
+  });
+}
+
+bool append(int descriptor, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t count = ::write(descriptor, text.data(), text.size());
+    if (count < 0 && errno != EINTR) return false;
+    if (count > 0) text.remove_prefix(static_cast<std::size_t>(count));
+  }
+  return true;
+}
+
 }  // namespace
 
-Result<AppendedFile> AppendedFile::open(const std::filesystem::path& path) {
+AppendedFile::~AppendedFile() {
+  if (!fd_) return;
+  if (find_held([&](int descriptor) { return descriptor == fd_.get(); }) < 0) {
+    flock any{};
+    any.l_type = F_WRLCK;
+    if (::fcntl(fd_.get(), F_OFD_GETLK, &any) != 0 || any.l_type == F_UNLCK) return;
+    auto* const held = new (std::nothrow) Held{FileMark{fd_.get()}, last_held};
+    while (held != nullptr && !last_held.compare_exchange_weak(held->older, held)) {
+    }
+  }
+  std::ignore = fd_.release();
+}
+
+Result<AppendedFile> AppendedFile::open(const std::filesystem::path& path, int access) {
   AppendedFile file;
   file.name_ = path;
   struct stat status{};
   // Opening a device or a pipe may have effects.
   if (::stat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode))
     return fail(file.name_ + " cannot be kept, since it is no regular file");
-  file.fd_.reset(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  const int held = held_for(status, access);
+  file.fd_.reset(held >= 0 ? held : ::open(path.c_str(), access | O_APPEND | O_CLOEXEC));
   if (!file.fd_ && errno == ENOENT) return file;
   if (!file.fd_ || ::fstat(file.fd_.get(), &status) != 0) return fail_errno("cannot open " + file.name_);
   const auto length = static_cast<std::uint64_t>(status.st_size);
@@ -31,7 +79,7 @@ Result<AppendedFile> AppendedFile::open(const std::filesystem::path& path) {
 }
 
 Result<std::string> AppendedFile::read(std::uint64_t from, std::uint64_t bytes) const {
-  std::string text(bytes, '\0');
+  std::string text(fd_ ? bytes : 0, '\0');
   for (std::size_t done = 0; done < text.size();) {
     const ssize_t count =
         ::pread(fd_.get(), &text[done], text.size() - done, static_cast<off_t>(from + done));
@@ -72,30 +120,16 @@ Result<> AppendedFile::copy_tail(std::uint64_t from, const std::filesystem::path
     const auto text = read(from, digested_bytes);
     FDSM_TRY(text);
     if (text->empty()) break;
-    const ssize_t count = ::write(copy.get(), text->data(), text->size());
-    if (count < 0 && errno != EINTR) return fail_errno(what);
-    if (count > 0) from += static_cast<std::uint64_t>(count);
+    if (!append(copy.get(), *text)) return fail_errno(what);
+    from += text->size();
   }
-  return ::fdatasync(copy.get()) == 0 ? Result<>{} : fail_errno(what);
+  return ::fdatasync(copy.get()) == 0 && sync_name(to) ? Result<>{} : fail_errno(what);
 }
 
-Result<> AppendedFile::cut(std::uint64_t length) const {
-  if (::ftruncate(fd_.get(), static_cast<off_t>(length)) != 0) return fail_errno("cannot cut back " + name_);
+Result<> AppendedFile::replace_tail(std::uint64_t from, std::string_view text) const {
+  if (::ftruncate(fd_.get(), static_cast<off_t>(from)) != 0 || !append(fd_.get(), text))
+    return fail_errno("cannot cut back " + name_);
   return sync();
-}
-
-void make_descriptors_append(const std::filesystem::path& path) {
-  struct stat file{};
-  if (::stat(path.c_str(), &file) != 0) return;
-  for_each_descriptor([&](int descriptor) {
-    struct stat other{};
-    if (::fstat(descriptor, &other) != 0 || other.st_dev != file.st_dev || other.st_ino != file.st_ino)
-      return;
-    const int flags = ::fcntl(descriptor, F_GETFL);
-    if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY) return;
-    ::fcntl(descriptor, F_SETFL, flags | O_APPEND);
-    ::lseek(descriptor, 0, SEEK_END);
-  });
 }
 
 }  // namespace fdsm

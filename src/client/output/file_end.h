@@ -17,29 +17,31 @@ struct FileEnd {
 
 class AppendedFile {
  public:
-  /// It may be missing, and is otherwise a regular file that we may read and write.
-  [[nodiscard]] static Result<AppendedFile> open(const std::filesystem::path& path);
+  /// It may be missing, and is otherwise a regular file. `access` is O_RDONLY or O_RDWR.
+  [[nodiscard]] static Result<AppendedFile> open(const std::filesystem::path& path, int access);
+  AppendedFile(AppendedFile&&) = default;
+  AppendedFile& operator=(AppendedFile&&) = delete;
+  /// The process keeps its locks on the file.
+  ~AppendedFile();
 
   /// As it was when it was opened.
   [[nodiscard]] const FileEnd& end() const { return end_; }
   /// A copy counts, unless the file was empty.
   [[nodiscard]] Result<bool> has_grown_from(const FileEnd& earlier) const;
+  /// Fewer at the file's end.
+  [[nodiscard]] Result<std::string> read(std::uint64_t from, std::uint64_t bytes) const;
   [[nodiscard]] Result<> sync() const;
   /// Appends it to that file.
   [[nodiscard]] Result<> copy_tail(std::uint64_t from, const std::filesystem::path& to) const;
-  [[nodiscard]] Result<> cut(std::uint64_t length) const;
+  [[nodiscard]] Result<> replace_tail(std::uint64_t from, std::string_view text) const;
 
  private:
-  [[nodiscard]] Result<std::string> read(std::uint64_t from, std::uint64_t bytes) const;
+  AppendedFile() = default;
   [[nodiscard]] Result<std::uint64_t> digest_up_to(std::uint64_t length) const;
 
   Fd fd_;
   std::string name_;
   FileEnd end_;
 };
-
-/// For the process's descriptors of a file that has been cut. A write at their old offset would leave a hole,
-/// and seeking is not enough, because Fortran's runtime remembers that offset.
-void make_descriptors_append(const std::filesystem::path& path);
 
 }  // namespace fdsm

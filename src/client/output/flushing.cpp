@@ -1,13 +1,19 @@
 #include "client/output/flushing.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
 #include <memory>
 #include <string>
 
+#include "client/guard/thread_list.h"
 #include "client/interpose/loaded_object.h"
 #include "client/output/gates.h"
+#include "client/output/kept_paths.h"
 #include "system/environment.h"
 
 // A program that has one of these libraries linked in then exports what a flush needs.
@@ -24,6 +30,9 @@ asm(R"(.pushsection .data.rel.ro, "aw"
        .irp name, H5Fget_vfd_handle, H5Fget_mpi_atomicity, H5Eget_auto2, H5Eset_auto2, H5is_library_threadsafe
          .weak \name; .quad \name
        .endr
+       .irp name, _gfortran_st_write, _gfortran_st_inquire, _gfortran_flush_i4, _gfortran_fnum_i4
+         .weak \name; .quad \name
+       .endr
        .popsection)");
 
 namespace fdsm::flushing {
@@ -35,34 +44,46 @@ struct Kind {
 };
 
 // Each may write into the buffers of those after it. HDF5's identifiers have had 64 bits since that function.
-constexpr std::array kinds{Kind{"nc_sync", netcdf_files}, Kind{"H5Fstart_swmr_write", hdf5_files},
-                           Kind{"PySys_GetObject", python_streams}, Kind{"_gfortran_flush_i4", fortran_units},
-                           Kind{"_ZNSo5flushEv", cxx_streams}};
+constexpr std::array formats{Kind{"nc_sync", netcdf_files}, Kind{"H5Fstart_swmr_write", hdf5_files}};
+constexpr Kind fortran{"_gfortran_st_write", fortran_units};
+constexpr std::array streams{Kind{"PySys_GetObject", python_streams}, fortran,
+                             Kind{"_ZNSo5flushEv", cxx_streams}};
+
+/// A search by name would miss those that were loaded with RTLD_LOCAL, and a package's own copy.
+std::vector<Runtime> runtimes_of(const Kind& kind) {
+  std::vector<std::string> paths;
+  any_loaded_object([&](const LoadedObject& object) {
+    if (object.function(kind.function) != nullptr) paths.emplace_back(object.path());
+    return false;
+  });
+  std::vector<Runtime> runtimes;
+  for (const std::string& path : paths) {
+    // This also waits for another thread that is still loading it.
+    if (void* const handle = ::dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD)) runtimes.emplace_back(handle);
+  }
+  return runtimes;
+}
+
+std::vector<Flush> flushes_of(std::span<const Kind> kinds, Flush last) {
+  std::vector<Flush> flushes;
+  for (const Kind& kind : kinds)
+    std::ranges::transform(runtimes_of(kind), std::back_inserter(flushes), kind.bind);
+  flushes.push_back(std::move(last));
+  return flushes;
+}
 
 struct Found {
   int loads = 0;
-  std::vector<Flush> flushes;
+  std::vector<Flush> of_streams;
+  std::vector<Flush> of_all;
 };
 
-/// A search by name would miss those that were loaded with RTLD_LOCAL, and a package's own copy.
-std::vector<Flush> find_runtimes() {
-  std::vector<Flush> flushes;
-  for (const Kind& kind : kinds) {
-    std::vector<std::string> paths;
-    any_loaded_object([&](const LoadedObject& object) {
-      if (object.function(kind.function) != nullptr) paths.emplace_back(object.path());
-      return false;
-    });
-    for (const std::string& path : paths) {
-      // This also waits for another thread that is still loading it.
-      void* const handle = ::dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
-      if (handle != nullptr) flushes.push_back(kind.bind(Runtime{handle}));
-    }
-  }
-  flushes.emplace_back([](std::size_t) { return flush_c_files(); });
+Found find_runtimes(int loads) {
+  const std::vector<Flush> of_streams = flushes_of(streams, [](std::size_t) { return flush_c_files(); });
+  Found found{loads, of_streams, flushes_of(formats, std::bind_front(flush_each, of_streams))};
   gates::set_up();
   ::dlerror();  // Or the program would find the last name that was missing.
-  return flushes;
+  return found;
 }
 
 std::shared_ptr<const Found> latest_found() {
@@ -70,8 +91,24 @@ std::shared_ptr<const Found> latest_found() {
   static auto& latest = *new std::atomic<std::shared_ptr<const Found>>;
   std::shared_ptr<const Found> found = latest;
   if (const int loads = objects_ever_loaded(); found == nullptr || found->loads != loads)
-    latest = found = std::make_shared<const Found>(Found{loads, find_runtimes()});
+    latest = found = std::make_shared<const Found>(find_runtimes(loads));
   return found;
+}
+
+Result<> flush_quietly(const std::vector<Flush>& flushes, std::size_t processes) {
+  // A reader that has gone must not end a program which would not have written yet.
+  sigset_t broken_pipe;
+  ::sigemptyset(&broken_pipe);
+  ::sigaddset(&broken_pipe, SIGPIPE);
+  sigset_t before;
+  ::pthread_sigmask(SIG_BLOCK, &broken_pipe, &before);
+  Result<> result = flush_each(flushes, processes);
+  if (::sigismember(&before, SIGPIPE) == 0) {
+    const timespec at_once{};
+    ::sigtimedwait(&broken_pipe, nullptr, &at_once);
+    ::pthread_sigmask(SIG_UNBLOCK, &broken_pipe, nullptr);
+  }
+  return result;
 }
 
 }  // namespace
@@ -92,22 +129,39 @@ Result<bool> may_flush_unguarded(std::string_view what) {
               "checkpoint, or FDSM_FLUSH=guarded if the program flushes that itself");
 }
 
+Result<> leave_to_program(std::string_view what, std::string_view remedy) {
+  if (environment_variable("FDSM_FLUSH") == "guarded") return {};
+  return fail("cannot flush " + std::string{what} + ", so a restart would lose output; " +
+              std::string{remedy} + ", or set FDSM_FLUSH=guarded if the program sees to that itself");
+}
+
 void watch_runtimes() { std::ignore = latest_found(); }
 
-Result<> flush_output(std::size_t processes) {
-  // A reader that has gone must not end a program which would not have written yet.
-  sigset_t broken_pipe;
-  ::sigemptyset(&broken_pipe);
-  ::sigaddset(&broken_pipe, SIGPIPE);
-  sigset_t before;
-  ::pthread_sigmask(SIG_BLOCK, &broken_pipe, &before);
-  Result<> result = flush_each(latest_found()->flushes, processes);
-  if (::sigismember(&before, SIGPIPE) == 0) {
-    const timespec at_once{};
-    ::sigtimedwait(&broken_pipe, nullptr, &at_once);
-    ::pthread_sigmask(SIG_UNBLOCK, &broken_pipe, nullptr);
+Result<> flush_output(std::size_t processes) { return flush_quietly(latest_found()->of_all, processes); }
+Result<> flush_streams() { return flush_quietly(latest_found()->of_streams, 1); }
+
+Result<std::vector<int>> open_descriptors() {
+  std::vector<int> descriptors;
+  for_each_descriptor([&](int descriptor) { descriptors.push_back(descriptor); });
+  // The library has some of its own.
+  if (descriptors.empty())
+    return fail("cannot list the process's files in /proc; close one, or raise `ulimit -n`");
+  return descriptors;
+}
+
+Result<> return_to_end(KeptPath& file) {
+  const auto descriptors = open_descriptors();
+  FDSM_TRY(descriptors);
+  bool is_open = false;
+  for (const int descriptor : *descriptors) {
+    if ((::fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY || KeptPath::of(descriptor) != &file) continue;
+    reset_c_files(descriptor);
+    ::lseek(descriptor, 0, SEEK_END);
+    is_open = true;
   }
-  return result;
+  if (!is_open) return {};
+  for (const Runtime runtime : runtimes_of(fortran)) FDSM_TRY(reset_fortran_units(runtime, file));
+  return {};
 }
 
 }  // namespace fdsm::flushing

@@ -10,10 +10,18 @@
 
 #include "system/result.h"
 
+namespace fdsm {
+class KeptPath;
+}
+
 namespace fdsm::flushing {
 
 /// Hands it all to the kernel, however long that takes. So many processes take the checkpoint together.
 [[nodiscard]] Result<> flush_output(std::size_t processes);
+/// Only what can write to a kept file, so nothing of NetCDF or HDF5.
+[[nodiscard]] Result<> flush_streams();
+/// Makes the process's writers of a file go on from its new end, with no failure in mind. Flush first.
+[[nodiscard]] Result<> return_to_end(KeptPath& file);
 /// A flush waits only for those calls of other threads that began after this, or after an earlier flush.
 void watch_runtimes();
 
@@ -50,6 +58,8 @@ class Runtime {
 /// For buffers that have neither a lock nor a gate, and that another thread or process may be using: whether
 /// the program has said that they can be flushed. It fails if the program has said nothing.
 [[nodiscard]] Result<bool> may_flush_unguarded(std::string_view what);
+/// For output that no flush can save. It fails unless the program has said that it sees to that itself.
+[[nodiscard]] Result<> leave_to_program(std::string_view what, std::string_view remedy);
 
 // One for each kind of runtime.
 [[nodiscard]] Flush netcdf_files(Runtime runtime);
@@ -58,5 +68,11 @@ class Runtime {
 [[nodiscard]] Flush fortran_units(Runtime runtime);
 [[nodiscard]] Flush cxx_streams(Runtime runtime);
 [[nodiscard]] Result<> flush_c_files();
+
+// For return_to_end(). The first comes before the descriptor is moved, and the second after.
+void reset_c_files(int descriptor);
+[[nodiscard]] Result<> reset_fortran_units(Runtime runtime, KeptPath& file);
+
+[[nodiscard]] Result<std::vector<int>> open_descriptors();
 
 }  // namespace fdsm::flushing

@@ -10,6 +10,7 @@
 #include "client/guard/thread_timers.h"
 #include "client/interpose/interposed.h"
 #include "client/output/flushing.h"
+#include "client/output/kept_paths.h"
 
 // NOLINTBEGIN(*-reserved-identifier,*-identifier-naming,cert-dcl*): glibc exports these, with no header.
 extern "C" {
@@ -47,6 +48,11 @@ Result<> flush_stream(const char* name, std::basic_ostream<Letter>* stream) {
   return outcome_for(name, errno);
 }
 
+/// libc's own writes do not pass through the library.
+void note_loss(FILE* file, int error) {
+  if (KeptPath* const kept = KeptPath::of(::fileno_unlocked(file))) kept->note_failure(error);
+}
+
 }  // namespace
 
 Flush cxx_streams(Runtime runtime) {
@@ -76,6 +82,7 @@ Result<> flush_c_files() {
     bool busy = false;
     _IO_list_lock();
     for (FILE* file = _IO_iter_begin(); file != nullptr; file = _IO_iter_next(file)) {
+      if (::ferror_unlocked(file) != 0 && ::__fwritable(file) != 0) note_loss(file, EIO);
       if (::__fpending(file) == 0 || flushed.contains(file)) continue;
       // Its holder may be waiting for the list. But one that floods a slow pipe is hardly ever without it.
       if (round >= rounds_before_queueing) {
@@ -87,8 +94,10 @@ Result<> flush_c_files() {
       pollfd room{.fd = ::fileno(file), .events = POLLOUT};
       if (room.fd >= 0) ::poll(&room, 1, -1);
       errno = 0;
-      if (const int error = std::fflush(file) == 0 ? 0 : errno; is_loss(error))
+      if (const int error = std::fflush(file) == 0 ? 0 : errno; is_loss(error)) {
+        note_loss(file, error);
         result = outcome_for("the FILE of descriptor " + std::to_string(room.fd), error);
+      }
       ::funlockfile(file);
       flushed.insert(file);
     }
@@ -96,6 +105,16 @@ Result<> flush_c_files() {
     if (!busy) return result;
     std::this_thread::sleep_for(busy_stream_nap);
   }
+}
+
+void reset_c_files(int descriptor) {
+  _IO_list_lock();
+  for (FILE* file = _IO_iter_begin(); file != nullptr; file = _IO_iter_next(file)) {
+    if (::fileno_unlocked(file) != descriptor) continue;
+    std::ignore = std::fflush(file);  // It forgets its offset.
+    std::clearerr(file);
+  }
+  _IO_list_unlock();
 }
 
 }  // namespace fdsm::flushing

@@ -3,11 +3,12 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include <random>
-
 #include "client/arrays/array_locks.h"
 #include "client/attachment.h"
-#include "client/output/file_end.h"
+#include "client/output/claim.h"
+#include "client/output/file_records.h"
+#include "client/output/flushing.h"
+#include "client/output/gzip_member.h"
 #include "job/record.h"
 #include "system/files.h"
 
@@ -15,17 +16,6 @@ namespace fdsm {
 namespace {
 
 using arrays::Checked;
-
-/// Begins the keys of files in a rank's store.
-constexpr char file_key_mark = '\1';
-
-/// The stored form, in a checkpoint.
-struct FileRecord {
-  std::uint64_t work = 0;
-  std::uint64_t file_id = 0;
-  std::uint64_t step = 0;
-  FileEnd end;
-};
 
 /// The stored form, in .NAME.fdsm.
 struct FileNote {
@@ -62,14 +52,11 @@ std::uint64_t work_of(const Attachment& self, const job::JobRecord& job) {
   return job.lineage != 0 ? job.lineage : cluster_of(self);
 }
 
-std::uint64_t new_file_id() {
-  std::random_device random;
-  return std::uniform_int_distribution<std::uint64_t>{1}(random);
-}
-
-/// Gives `change` that work's note, or one with no file_id, while no other rank has it.
-Checked<FileNote> change_note(Attachment& self, const std::filesystem::path& path, std::uint64_t work,
-                              const std::function<Checked<void>(FileNote&)>& change) {
+/// Gives `change` that work's note while no other rank has it. If there is none, the note has no file_id, and
+/// `others_first` is where another work has found the file's end, if one has.
+Checked<FileNote> change_note(
+    Attachment& self, const std::filesystem::path& path, std::uint64_t work,
+    const std::function<Checked<void>(FileNote&, std::optional<FileEnd> others_first)>& change) {
   constexpr std::uint32_t first_file_lock = 2048;
   constexpr std::uint32_t file_locks = 64;
   const std::string name = path.filename();
@@ -83,45 +70,28 @@ Checked<FileNote> change_note(Attachment& self, const std::filesystem::path& pat
   FileNote note;
   if (text && text->size() == sizeof note) std::memcpy(static_cast<void*>(&note), text->data(), sizeof note);
   const auto rank = static_cast<std::uint64_t>(self.place->rank);
+  const auto others_first = note.work != work && note.file_id != 0 ? std::optional{note.first} : std::nullopt;
   if (note.format != FileNote{}.format || note.work != work) note = {.work = work, .rank = rank};
   if (note.rank != rank) note.rank = FileNote::several;
-  ARRAYS_TRY(change(note));
+  ARRAYS_TRY(change(note, others_first));
   if (const std::string_view now{reinterpret_cast<const char*>(&note), sizeof note}; !text || *text != now)
     ARRAYS_TRY(or_refusal(write_private_file(beside(path, ".fdsm"), now)));
   return note;
 }
 
-/// The latest first. Of ranks that share a file, the last to come to a checkpoint has seen its true end.
-/// `file_id` finds those under other keys: a folder may be moved, or have another path on another host.
-Checked<std::vector<FileRecord>> records_of(Reserve& reserve, const std::string& key, std::uint64_t file_id,
-                                            std::optional<std::uint32_t> only_rank) {
-  const auto ranks = only_rank ? std::vector{*only_rank} : reserve.all_ranks();
-  ARRAYS_TRY(ranks);
-  std::vector<FileRecord> records;
-  for (const std::uint32_t rank : *ranks) {
-    const auto store = RankStore::open(reserve, rank);
-    ARRAYS_TRY(store);
-    for (const RankStore::Entry& entry : store->entries()) {
-      if (entry.name[0] != file_key_mark || entry.has_value == 0 || entry.bytes != sizeof(FileRecord))
-        continue;
-      const bool same_path = entry.name.data() == key;
-      if (!same_path && file_id == 0) continue;
-      FileRecord record;
-      ARRAYS_TRY(store->get(entry, &record));
-      if (same_path || record.file_id == file_id) records.push_back(record);
-    }
-  }
-  std::ranges::sort(records, std::greater{},
-                    [](const FileRecord& record) { return std::pair{record.step, record.end.length}; });
-  return records;
+void tell_of_cut(const std::filesystem::path& path) {
+  say(path.native(), " is cut back, and the rest is at the end of ", beside(path, ".fdsm-cut").native());
 }
 
-Checked<void> set_tail_aside(const AppendedFile& file, const std::filesystem::path& path,
-                             std::uint64_t from) {
-  const std::filesystem::path aside = beside(path, ".fdsm-cut");
-  return or_refusal(file.copy_tail(from, aside)).map([&] {
-    say(path.native(), " is cut back, and the rest is at the end of ", aside.native());
-  });
+/// Also through a link whose target has yet to be made.
+std::filesystem::path without_links(std::filesystem::path path, std::error_code& error) {
+  constexpr int most_links = 40;
+  for (int link = 0; link < most_links; ++link) {
+    path = std::filesystem::weakly_canonical(plain_path(path), error);
+    if (std::error_code ignored; error || !std::filesystem::is_symlink(path, ignored)) return path;
+    path = path.parent_path() / std::filesystem::read_symlink(path);
+  }
+  return error = std::make_error_code(std::errc::too_many_symbolic_link_levels), path;
 }
 
 /// Between two runs, anyone may have added to the file.
@@ -132,116 +102,185 @@ bool is_of_this_run(const FileNote& note, const Attachment& self, const job::Job
 
 }  // namespace
 
-KeptFile::KeptFile(std::filesystem::path path)
-    : path_(std::move(path)),
-      key_(file_key_mark + std::to_string(XXH3_64bits(path_.c_str(), path_.native().size()))) {}
+KeptFile::KeptFile(KeptPath& kept, std::string name)
+    : kept_(&kept), path_(kept.path()), name_(std::move(name)), key_(file_key(path_)) {}
 
 Checked<KeptFile> KeptFile::at(const char* path) {
   std::error_code error;
-  const auto whole = *path == '\0' ? "" : std::filesystem::weakly_canonical(plain_path(path), error);
+  const auto whole = *path == '\0' ? "" : without_links(path, error);
   if (error || ::access(whole.parent_path().c_str(), W_OK | X_OK) != 0) {
     const int cause = error ? error.value() : errno;
     return arrays::refuse(
         fail_errno("cannot keep '" + std::string{path} + "' in its folder", cause).value().message);
   }
-  ARRAYS_TRY(or_refusal(AppendedFile::open(whole)));
-  return KeptFile{whole};
+  const auto file = or_refusal(AppendedFile::open(whole, O_RDONLY));
+  ARRAYS_TRY(file);
+  return KeptFile{KeptPath::add(whole, file->end().length), path};
 }
 
 RankStore::Wish KeptFile::wish() const { return {key_, sizeof(FileRecord)}; }
 
-Checked<void> KeptFile::begin_attempt(Attachment& self, const job::JobRecord& job) const {
+Result<> KeptFile::claim(const Attachment& self, std::uint64_t work) {
+  if (is_claimed_ || !self.place->in_job) return {};
+  return claim_file(path_, work).map([&] { is_claimed_ = true; });
+}
+
+Result<std::string> KeptFile::own_gzip_header(const AppendedFile& file) const {
+  const std::uint64_t from = kept_->first_own_byte;
+  const auto member = open_gzip_member(file, from, file.end().length);
+  FDSM_TRY(member);
+  if (!*member) return "";
+  if ((*member)->has_data) {
+    return fail(path_.string() +
+                " cannot be cut back while this process is compressing into it; before "
+                "fdsm_restore, close it or flush it with Z_FINISH");
+  }
+  return file.read(from, file.end().length - from);
+}
+
+Result<bool> KeptFile::cut(const AppendedFile& file, std::uint64_t length) const {
+  const auto header = own_gzip_header(file);
+  FDSM_TRY(header);
+  const auto member = open_gzip_member(file, 0, length);
+  FDSM_TRY(member);
+  if (*member && (*member)->ending.empty()) {
+    return fail(path_.string() +
+                " ended in the middle of compressed data at the checkpoint; move it away, and have "
+                "fdsm_before_checkpoint flush it with Z_FINISH");
+  }
+  const std::string tail = member->value_or(OpenMember{}).ending + *header;
+  if (file.end().length == length && tail.empty()) return false;
+  const auto writable = AppendedFile::open(path_, O_RDWR);
+  FDSM_TRY(writable);
+  if (writable->end().length > length) FDSM_TRY(writable->copy_tail(length, beside(path_, ".fdsm-cut")));
+  FDSM_TRY(writable->replace_tail(length, tail));
+  kept_->first_own_byte = length + tail.size() - header->size();
+  return true;
+}
+
+Checked<void> KeptFile::begin_attempt(Attachment& self, const job::JobRecord& job) {
+  ARRAYS_TRY(or_refusal(claim(self, work_of(self, job))));
   if (job.step != 0) return {};
-  const auto note = change_note(self, path_, work_of(self, job), [&](FileNote& noted) -> Checked<void> {
+  const auto note = change_note(self, path_, work_of(self, job), [&](FileNote& noted, auto) -> Checked<void> {
     const std::array<std::uint64_t, 3> start{cluster_of(self), job.attempt, FileNote::no_restore};
     if (noted.file_id != 0 || noted.restore == start) return {};
     const bool follows_failure = job.attempts > 1 || job.previous_state != job::State::finished;
     const bool repeats = std::exchange(noted.restore, start)[2] == FileNote::no_restore && follows_failure;
-    const auto file = or_refusal(AppendedFile::open(path_));
+    const auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
     ARRAYS_TRY(file);
     const auto fits = repeats ? or_refusal(file->has_grown_from(noted.first)) : false;
     ARRAYS_TRY(fits);
     if (!*fits) noted.first = file->end();
     noted.was_cut = file->end().length > noted.first.length ? 1 : 0;
     if (noted.was_cut == 0) return {};
-    ARRAYS_TRY(set_tail_aside(*file, path_, noted.first.length));
-    return or_refusal(file->cut(noted.first.length));
+    return or_refusal(cut(*file, noted.first.length)).map([&](bool) { tell_of_cut(path_); });
   });
   ARRAYS_TRY(note);
-  if (note->was_cut != 0) make_descriptors_append(path_);
-  return {};
+  return note->was_cut != 0 ? or_refusal(flushing::return_to_end(*kept_)) : Checked<void>{};
 }
 
 Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job) {
-  const auto note = change_note(self, path_, work_of(self, job), [&](FileNote& noted) -> Checked<void> {
-    const std::array<std::uint64_t, 3> restore{cluster_of(self), job.attempt, job.restore};
-    const bool same_run = is_of_this_run(noted, self, job);
-    if (std::exchange(noted.restore, restore) == restore) return {};
-    const auto file = or_refusal(AppendedFile::open(path_));
-    ARRAYS_TRY(file);
-    const bool is_new = noted.file_id == 0;
-    const bool only_ours = noted.rank != FileNote::several && (!is_new || file->end().length == 0);
-    auto records =
-        records_of(reserve, key_, noted.file_id,
-                   only_ours ? std::optional{static_cast<std::uint32_t>(noted.rank)} : std::nullopt);
-    ARRAYS_TRY(records);
-    const auto of_others =
-        std::erase_if(*records, [&](const FileRecord& record) { return record.work != noted.work; });
-    // As when a rank comes back to a host's own disk. Checkpoints in between have had more than `first`.
-    const bool was_left = !records->empty() && records->front().step > noted.first_step;
-    std::erase_if(*records,
-                  [&](const FileRecord& record) { return !is_new && record.file_id != noted.file_id; });
-    const FileEnd end = records->empty() ? noted.first : records->front().end;
-    const bool is_known = !is_new || !records->empty();
-    const auto fits =
-        is_known && !(was_left && records->empty()) ? or_refusal(file->has_grown_from(end)) : false;
-    ARRAYS_TRY(fits);
-    noted.was_cut = *fits && file->end().length > end.length ? 1 : 0;
-    if (!*fits) {
-      if (is_known) {
-        say(path_.native(), " has been removed, shortened or replaced since the checkpoint, when it had ",
-            std::to_string(end.length) + " bytes, so it is left as it is");
-      } else if (of_others != 0 && file->end().length != 0) {
-        say(path_.native(),
-            " is not cut back, since the checkpoint comes from another job, whose output it holds");
-      }
-      noted.file_id = new_file_id();
-      noted.first = file->end();
-      noted.first_step = job.step;
-      return or_refusal(file->sync());
-    }
-    if (is_new) {
-      noted.file_id = records->front().file_id;
-      noted.rank = FileNote::several;
-      noted.first = end;
-      noted.first_step = job.step;
-    }
-    if (noted.was_cut == 0) return {};
-    // Nothing then shows that the bytes were written by steps that will be repeated.
-    if (!same_run || records->empty() || records->front().step != job.step || end.length == 0)
-      ARRAYS_TRY(set_tail_aside(*file, path_, end.length));
-    return or_refusal(file->cut(end.length));
-  });
+  ARRAYS_TRY(or_refusal(claim(self, work_of(self, job))));
+  const auto note = change_note(
+      self, path_, work_of(self, job),
+      [&](FileNote& noted, std::optional<FileEnd> others_first) -> Checked<void> {
+        const std::array<std::uint64_t, 3> restore{cluster_of(self), job.attempt, job.restore};
+        const bool same_run = is_of_this_run(noted, self, job);
+        if (std::exchange(noted.restore, restore) == restore) return {};
+        const auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
+        ARRAYS_TRY(file);
+        // Also where nothing is cut, or only a restart would be refused.
+        ARRAYS_TRY(or_refusal(own_gzip_header(*file)));
+        const bool is_new = noted.file_id == 0;
+        const bool only_ours = noted.rank != FileNote::several && (!is_new || file->end().length == 0);
+        const auto rank = static_cast<std::uint32_t>(self.place->rank);
+        const FileRecords saved{reserve, job, self.link->lease()};
+        auto records = saved.of_file(key_, noted.file_id, only_ours ? std::optional{rank} : std::nullopt);
+        ARRAYS_TRY(records);
+        if (is_new && records->empty() && file->end().length != 0)
+          records = saved.of_moved_file(path_, name_, *file, rank);
+        ARRAYS_TRY(records);
+        const auto of_others =
+            std::erase_if(*records, [&](const FileRecord& record) { return record.work != noted.work; });
+        // As when a rank comes back to a host's own disk. Checkpoints in between have had more than `first`.
+        const bool was_left = std::ranges::any_of(*records, [&](const FoundRecord& record) {
+          return !record.is_outdated &&
+                 (record.step == job.step ? record.step != noted.first_step : record.step > noted.first_step);
+        });
+        std::erase_if(*records,
+                      [&](const FileRecord& record) { return !is_new && record.file_id != noted.file_id; });
+        const FileEnd end = records->empty() ? noted.first : records->front().end;
+        const bool is_known = !is_new || !records->empty();
+        Checked<bool> fits = is_known && !(was_left && records->empty());
+        // An empty file has nothing but its note to be known by.
+        if (*fits && (is_new || end.length != 0)) fits = or_refusal(file->has_grown_from(end));
+        ARRAYS_TRY(fits);
+        const bool has_others_output =
+            *fits && others_first && file->end().length > std::max(others_first->length, end.length);
+        if (has_others_output && others_first->length != end.length) {
+          return arrays::refuse(path_.string() + " has another job's output after byte " +
+                                std::to_string(end.length) + ", where this job's checkpoint ends; remove " +
+                                beside(path_, ".fdsm").string() +
+                                " to have all that set aside, and give each job a file of its own");
+        }
+        const bool is_outdated = *fits && !records->empty() && records->front().is_outdated;
+        if (!*fits || has_others_output || is_outdated) {
+          if (is_outdated) {
+            say(path_.native(), " is not cut back, since another program has taken the checkpoint of step ",
+                std::to_string(job.step));
+          } else if (has_others_output) {
+            say(path_.native(), " is not cut back, since another job has written the rest");
+          } else if (is_known) {
+            say(path_.native(), " has been removed, shortened or replaced since the checkpoint, when it had ",
+                std::to_string(end.length) + " bytes, so it is left as it is");
+          } else if (of_others != 0 && file->end().length != 0) {
+            say(path_.native(),
+                " is not cut back, since the checkpoint comes from another job, whose output it holds");
+          }
+          noted.file_id = new_file_id(name_);
+          noted.first = file->end();
+          noted.first_step = job.step;
+          noted.was_cut = 0;
+          return or_refusal(file->sync());
+        }
+        if (is_new) {
+          noted.file_id = records->front().file_id;
+          noted.rank = FileNote::several;
+          noted.first = end;
+          noted.first_step = job.step;
+        }
+        const auto changed = or_refusal(cut(*file, end.length));
+        ARRAYS_TRY(changed);
+        noted.was_cut = *changed ? 1 : 0;
+        // Nothing then shows that the bytes were written by steps that will be repeated.
+        const bool in_doubt =
+            !same_run || records->empty() || records->front().step != job.step || end.length == 0;
+        if (in_doubt && file->end().length > end.length) tell_of_cut(path_);
+        return {};
+      });
   ARRAYS_TRY(note);
+  // What was written before the file's first restore or checkpoint is not written again.
+  const bool had_failed = file_id_ != 0 && !kept_->check();
+  if (note->was_cut != 0 || had_failed) ARRAYS_TRY(or_refusal(flushing::return_to_end(*kept_)));
+  if (had_failed) kept_->forget_failure();
   work_ = note->work;
   file_id_ = note->file_id;
-  if (note->was_cut != 0) make_descriptors_append(path_);
   return {};
 }
 
 Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t step) {
-  const auto file = or_refusal(AppendedFile::open(path_));
+  const auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
   ARRAYS_TRY(file);
-  ARRAYS_TRY(or_refusal(file->sync()));
+  ARRAYS_TRY(or_refusal(kept_->sync(*file)));
   if (file->end().inode != named_inode_ && !sync_name(path_))
     return or_refusal<void>(fail_errno("cannot sync the folder of " + path_.string()));
   named_inode_ = file->end().inode;
   if (file_id_ == 0) {
     const auto job = job::read_record(*self.link);
     if (!job) return arrays::refuse(last_error(), raw(job.error()));
-    const auto note = change_note(self, path_, work_of(self, *job), [&](FileNote& noted) {
+    const auto note = change_note(self, path_, work_of(self, *job), [&](FileNote& noted, auto) {
       if (noted.file_id != 0) return Checked<void>{};
-      noted.file_id = new_file_id();
+      noted.file_id = new_file_id(name_);
       noted.first = file->end();
       noted.first_step = step;
       return Checked<void>{};

@@ -6,6 +6,8 @@
 
 #include <filesystem>
 
+#include "client/output/file_end.h"
+#include "client/output/kept_paths.h"
 #include "client/reserve/rank_store.h"
 #include "record/record.h"
 
@@ -20,19 +22,28 @@ class KeptFile {
   [[nodiscard]] RankStore::Wish wish() const;
 
   /// For a rank, before its restore. Cuts what an attempt wrote that failed before the job's first.
-  [[nodiscard]] arrays::Checked<void> begin_attempt(Attachment& self, const job::JobRecord& job) const;
+  [[nodiscard]] arrays::Checked<void> begin_attempt(Attachment& self, const job::JobRecord& job);
   /// Cuts the file, unless another rank has done so for this restore. Flush the process's output first.
   [[nodiscard]] arrays::Checked<void> put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job);
   /// Syncs it, and records its end. Likewise, and make room for wish().
   [[nodiscard]] arrays::Checked<void> take(Attachment& self, RankStore& store, std::uint64_t step);
 
  private:
-  explicit KeptFile(std::filesystem::path path);
+  KeptFile(KeptPath& kept, std::string name);
 
+  /// Leaves it so that a new writer can go on from there. Says whether that has changed it.
+  [[nodiscard]] Result<bool> cut(const AppendedFile& file, std::uint64_t length) const;
+  /// What a compressor of this process has written, and will not write again.
+  [[nodiscard]] Result<std::string> own_gzip_header(const AppendedFile& file) const;
+  [[nodiscard]] Result<> claim(const Attachment& self, std::uint64_t work);
+
+  KeptPath* kept_;
   std::filesystem::path path_;
+  std::string name_;        ///< As the program gave it.
   std::string key_;         ///< In the store. No variable can have it.
   std::uint64_t work_ = 0;  ///< These two are the note's, once it has been read.
   std::uint64_t file_id_ = 0;
+  bool is_claimed_ = false;
   std::uint64_t named_inode_ = 0;  ///< The one whose name has been synced.
 };
 

@@ -20,11 +20,6 @@ int refuse_unrestored() {
       "fdsm_restore has failed to put back this process's variables and files, and must succeed first");
 }
 
-int flush_before_cutting() {
-  const Result<> flushed = flushing::flush_output(1);
-  return flushed ? int{FDSM_OK} : fail(Outcome::invalid, flushed.error().message);
-}
-
 Checked<job::JobRecord> read_job(Attachment& self) {
   auto job = job::read_record(*self.link);
   if (!job) return arrays::refuse(last_error(), raw(job.error()));
@@ -103,24 +98,27 @@ int PrivateState::put_files_back(Attachment& self, std::span<KeptFile> files) {
   });
 }
 
-int PrivateState::keep_file(Attachment& self, const char* path) {
-  auto file = KeptFile::at(path);
-  if (!file) return arrays::report(file.error());
+bool PrivateState::keeps_files() {
   const std::lock_guard lock{mutex_};
-  if (const auto kept = handles_of_files_.find(file->path()); kept != handles_of_files_.end())
+  return !files_.empty();
+}
+
+int PrivateState::keep_file(Attachment& self, KeptFile file) {
+  const std::lock_guard lock{mutex_};
+  if (const auto kept = handles_of_files_.find(file.path()); kept != handles_of_files_.end())
     return kept->second.insert(&self), FDSM_OK;
+  if (const Result<> ready = writer_guard::begin(*self.link).and_then(flushing::flush_streams); !ready)
+    return fail(Outcome::invalid, ready.error().message);
   if (stage_ == Stage::restored) {
-    if (const int code = flush_before_cutting(); code != FDSM_OK) return code;
-    if (const int code = put_files_back(self, {&*file, 1}); code != FDSM_OK) return code;
+    if (const int code = put_files_back(self, {&file, 1}); code != FDSM_OK) return code;
   } else if (stage_ == Stage::registering && self.place->in_job) {
-    if (const int code = flush_before_cutting(); code != FDSM_OK) return code;
     const auto whole = Caller::Whole::to_the_end(*self.link);
     const auto begun =
-        read_job(self).and_then([&](const auto& job) { return file->begin_attempt(self, job); });
+        read_job(self).and_then([&](const auto& job) { return file.begin_attempt(self, job); });
     if (!begun) return arrays::report(begun.error());
   }
-  handles_of_files_[file->path()] = {&self};
-  files_.push_back(std::move(*file));
+  handles_of_files_[file.path()] = {&self};
+  files_.push_back(std::move(file));
   return FDSM_OK;
 }
 
@@ -187,8 +185,11 @@ void PrivateState::note_checkpoint() {
 }
 
 int PrivateState::before_restore() {
-  const std::lock_guard lock{mutex_};
-  return files_.empty() ? FDSM_OK : flush_before_cutting();
+  std::unique_lock lock{mutex_};
+  if (files_.empty()) return FDSM_OK;
+  const bool has_stepped = stage_ == Stage::restored || stage_ == Stage::checkpointed;
+  lock.unlock();
+  return prepare_cut(has_stepped);
 }
 
 void PrivateState::note_restore(Attachment& self, std::uint64_t step) {
@@ -234,13 +235,5 @@ int fdsm_protect(fdsm_t* dsm, const char* name, void* pointer, size_t bytes) {
     if (overlaps_block(reinterpret_cast<std::uintptr_t>(pointer), bytes))
       return fail(Outcome::invalid, label + " lies in the block, which every checkpoint keeps already");
     return self.private_state.protect(self, name, {static_cast<std::byte*>(pointer), bytes});
-  });
-}
-
-int fdsm_keep_file(fdsm_t* dsm, const char* path) {
-  return with_attachment(dsm, [&](Attachment& self) -> int {
-    if (path == nullptr) return given_null("fdsm_keep_file");
-    if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
-    return self.private_state.keep_file(self, path);
   });
 }

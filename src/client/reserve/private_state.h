@@ -20,7 +20,8 @@ class PrivateState {
 
   [[nodiscard]] int protect(Attachment& self, const std::string& name, std::span<std::byte> memory);
   [[nodiscard]] int release(Attachment& self, const std::string& name);
-  [[nodiscard]] int keep_file(Attachment& self, const char* path);
+  [[nodiscard]] int keep_file(Attachment& self, KeptFile file);
+  [[nodiscard]] bool keeps_files();
   /// What was given through a handle ends with it. Call this once it is no longer listed.
   void forget(const Attachment& handle);
 

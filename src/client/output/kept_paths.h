@@ -1,0 +1,59 @@
+// The paths that this process has ever kept, and whether a write to one has failed. Runtimes drop what they
+// cannot write, and Fortran's does not even say so.
+//
+// Nothing that takes a descriptor locks or allocates, since it runs inside the program's `write`.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+
+#include "client/output/appender.h"
+#include "client/output/file_end.h"
+
+namespace fdsm {
+
+/// Never destroyed.
+class KeptPath {
+ public:
+  /// `path` has no links in it.
+  [[nodiscard]] static KeptPath& add(const std::filesystem::path& path, std::uint64_t length);
+  [[nodiscard]] static bool is_any() { return newest != nullptr; }
+  [[nodiscard]] static KeptPath* find(const auto& matches) {
+    KeptPath* kept = newest;
+    while (kept != nullptr && !matches(*kept)) kept = kept->older_;
+    return kept;
+  }
+  /// Null unless the descriptor is open on one.
+  [[nodiscard]] static KeptPath* of(int descriptor);
+  /// Null unless one follows the descriptor.
+  [[nodiscard]] static KeptPath* appended_through(int descriptor);
+  /// Returns `count`, which is a write's result, and leaves errno alone.
+  static ssize_t note_write(int descriptor, ssize_t count);
+  /// Flushes and syncs them all, and fails if one lacks output.
+  [[nodiscard]] static Result<> finish_all();
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  void note_failure(int error);
+  [[nodiscard]] Result<> check() const;
+  /// And then checks. The kernel reports a failed write-back only once.
+  [[nodiscard]] Result<> sync(const AppendedFile& file);
+  void forget_failure() { failure_ = 0; }
+
+  /// This process has written nothing before that.
+  std::atomic<std::uint64_t> first_own_byte;
+  Appender appender;
+
+ private:
+  KeptPath(std::filesystem::path path, std::uint64_t length)
+      : first_own_byte(length), path_(std::move(path)) {}
+  [[nodiscard]] static Result<> sync_all();
+  static void check_exit(int status, void* nothing);
+
+  static constinit inline std::atomic<KeptPath*> newest{nullptr};
+  static const int hears_exit;
+  const std::filesystem::path path_;
+  std::atomic<int> failure_ = 0;
+  KeptPath* older_ = nullptr;
+};
+
+}  // namespace fdsm

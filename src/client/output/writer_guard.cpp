@@ -1,0 +1,81 @@
+#include "client/output/writer_guard.h"
+
+#include <mutex>
+
+#include "client/mapping.h"
+#include "job/participant.h"
+
+namespace fdsm::writer_guard {
+namespace {
+
+/// Never destroyed, since the process writes as it exits.
+struct State {
+  std::mutex mutex;
+  const NodeLink* link = nullptr;
+  std::optional<job::Ticket> ticket;
+  bool sees_new_threads = false;
+  bool is_relieved = false;
+  Guard* guard = nullptr;
+};
+constinit State state;
+[[maybe_unused]] const bool ends_in_children = run_in_children([] { new (&state) State; });
+
+Result<> stand() {
+  if (state.link == nullptr || state.is_relieved || state.guard != nullptr) return {};
+  auto guard = Guard::start(*state.link, -1, state.sees_new_threads, [] { return state.link->usable(); });
+  FDSM_TRY(guard);
+  state.guard = guard->release();
+  return {};
+}
+
+void stand_again() {
+  if (const Result<> stands = stand(); !stands)
+    end_process("its kept files have lost their guard: ", stands.error().message);
+}
+
+}  // namespace
+
+Result<> begin(const NodeLink& link) {
+  const Result<bool> sees_new_threads = prepare_for_guard();
+  const std::lock_guard lock{state.mutex};
+  if (!sees_new_threads || !link.is_rank()) return {};
+  if (state.link == nullptr) {
+    state.link = &link;
+    state.ticket = job::Ticket::from_environment();
+  }
+  state.sees_new_threads = *sees_new_threads;
+  return stand();
+}
+
+Relief::Relief() {
+  const std::lock_guard lock{state.mutex};
+  state.is_relieved = true;
+  delete std::exchange(state.guard, nullptr);
+}
+
+Relief::~Relief() {
+  const std::lock_guard lock{state.mutex};
+  state.is_relieved = false;
+  stand_again();
+}
+
+void outlive(const NodeLink& link) {
+  const std::lock_guard lock{state.mutex};
+  if (state.link != &link) return;
+  Outcome outcome{};
+  auto own = NodeLink::open(link.socket_path().c_str(), outcome, Timeout{}, NodeLink::Role::command);
+  if (!own || !job::Participant{*own}.enter(state.ticket))
+    end_process("it has lost its node: ", last_error());
+  delete std::exchange(state.guard, nullptr);
+  state.link = own.release();
+  stand_again();
+}
+
+void end_with(const NodeLink& link) {
+  const std::lock_guard lock{state.mutex};
+  if (state.link != &link) return;
+  delete std::exchange(state.guard, nullptr);
+  state.link = nullptr;
+}
+
+}  // namespace fdsm::writer_guard

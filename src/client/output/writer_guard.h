@@ -1,0 +1,28 @@
+// A rank that was paused must not write to a kept file once its job has gone on without it. So from its first
+// fdsm_keep_file until it ends, it has a Guard even while it maps nothing.
+#pragma once
+
+#include "client/connection/node_link.h"
+
+namespace fdsm::writer_guard {
+
+/// For a process that keeps a file. It also puts the library in front of `write`.
+/// A tool that rules out a mapping rules this out too.
+[[nodiscard]] Result<> begin(const NodeLink& link);
+
+/// A mapping has one of these for as long as it has its own guard.
+class Relief {
+ public:
+  Relief();
+  Relief(const Relief&) = delete;
+  Relief& operator=(const Relief&) = delete;
+  ~Relief();
+};
+
+// Call one of these before any link is closed, in case the guard needs that one.
+/// The guard gets a link of its own, for which it waits for the node.
+void outlive(const NodeLink& link);
+/// For a detach that has failed, and may not wait any longer.
+void end_with(const NodeLink& link);
+
+}  // namespace fdsm::writer_guard

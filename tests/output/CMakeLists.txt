@@ -1,0 +1,7 @@
+foreach(class C Fortran Python Formats)
+  string(TOLOWER ${class} name)
+  fdsm_user_test(output.faults.${name} test_faults.py CLASS ${class} PROCESSORS 2)
+endforeach()
+foreach(name buffers cuts writers)
+  fdsm_user_test(output.${name} test_${name}.py PROCESSORS 2)
+endforeach()

@@ -1,0 +1,154 @@
+"""A checkpoint and a restore reach every buffer of a kept file, and a failed write is never forgotten."""
+
+import unittest
+
+from models import ModelTest, python
+
+FORTRAN_LOG = """
+    use fdsm
+    type(fdsm_block) :: dsm
+    integer(8) :: step, first
+    call dsm%attach(); call dsm%keep_file('log'); call dsm%restore(first)
+    open (newunit=log, file='log', position='append')
+    do step = first + 1, 6
+      write (log, '(i0)') step
+      if (step == 3 .and. first == 0) call kill(getpid(), 9)
+      if (step == 2) call dsm%checkpoint(step)
+    end do
+    call dsm%detach()
+    end
+    """
+
+
+class Buffers(ModelTest):
+    def test_a_named_stream_is_flushed_after_the_functions_of_every_handle(self):
+        self.job(self.build("model.cpp", """
+            #include <fdsm.hpp>
+            #include <fstream>
+            int main() {
+              std::ofstream log{"log", std::ios::app};
+              fdsm::Block older, block, newer;
+              block.keep_file("log", log);
+              for (auto* one : {&older, &block, &newer}) one->before_checkpoint([&] { log << "row,"; });
+              if (block.restore() == 0) block.checkpoint(1), die_once();
+            }"""))
+        self.assertEqual(self.text(), "row," * 3)
+
+    def test_going_back_runs_the_functions_even_if_one_fails_and_the_first_restore_does_not(self):
+        self.job(python("""
+            rows = []
+            def veto():
+                assert step != 3
+            def write():
+                append("log", "".join(rows) or "early"), rows.clear()
+            block.keep_file("log"), block.before_checkpoint(veto), block.before_checkpoint(write)
+            for last in 3, 6:
+                for step in range(block.restore() + 1, last + 1):
+                    rows.append(str(step)), step % 2 or block.checkpoint(step)
+            """))
+        self.assertEqual(self.text(), "123456")
+
+    def test_python_files_that_are_frozen_wrapped_late_or_compressed(self):
+        self.job(python("""
+            import gc, gzip, io
+            def main():
+                raw = open("wrapped", "ab")
+                for name in "wrapped", "frozen", "zipped":
+                    block.keep_file(name)
+                step = block.restore()
+                frozen, zipped = open("frozen", "a"), gzip.open("zipped", "ab")
+                gc.freeze()
+                wrapped = io.TextIOWrapper(raw)
+                count_to_six(step, lambda x: (frozen.write(x), wrapped.write(x), zipped.write(x.encode())))
+                zipped.close(), append("unzipped", gzip.open("zipped", "rt").read())
+            main()
+            """))
+        self.assertEqual([self.text(name) for name in ("wrapped", "frozen", "unzipped")], ["123456"] * 3)
+
+    def test_a_compressor_that_has_no_flush_is_refused(self):
+        code = "import lzma; block.keep_file('log'); log = lzma.open('log', 'at'); block.checkpoint(1)"
+        self.assertIn("a LZMAFile cannot be flushed", self.job(python(code), status=1))
+
+    def test_a_static_fortran_runtime_is_flushed(self):
+        self.job(self.build("model.f90", FORTRAN_LOG, "-static-libgfortran"))
+        self.assertEqual(self.text().split(), list("123456"))
+
+    def test_a_static_fortran_runtime_that_lacks_its_flush_is_refused_with_advice_that_works(self):
+        (self.folder / "main.c").write_text("""
+            #include <fdsm.h>
+            int note(void), raise(int);
+            int main(void) {
+              fdsm_t* dsm;
+              if (fdsm_attach(0, &dsm) || fdsm_keep_file(dsm, "log"))
+                return __builtin_puts(fdsm_last_error()), 3;
+              return note(), fdsm_checkpoint(dsm, 1), raise(9);
+            }""")
+        source = "subroutine note() bind(c); open (newunit=i, file='log'); write (i, '(a)') 'line'; end"
+        output = self.job(self.build("note.f90", source, "main.c", "-static-libgfortran"), status=3)
+        advice = output.split("link with ")[1].split(", ")[0]
+        model = self.build("note.f90", source, "main.c", "-static-libgfortran", advice)
+        self.job(model, "--fresh", status=137)
+        self.assertEqual(self.text(), "line\n")
+
+    def test_fortran_units_that_cannot_be_looked_for_refuse_the_checkpoint(self):
+        model = self.build("model.f90", """
+            use fdsm
+            type(fdsm_block) :: dsm
+            call dsm%attach(); call dsm%checkpoint(1_8)
+            do
+              open (newunit=i, status='scratch', iostat=j)
+              if (j /= 0) exit
+            end do
+            call dsm%checkpoint(2_8)
+            end""")
+        output = self.job(("sh", "-c", 'ulimit -n 200; exec "$0"', *model), status=1)
+        self.assertIn("cannot list the process's files", output)
+
+    def test_fortran_keeps_what_it_has_read_from_a_pipe_and_its_other_units_are_flushed(self):
+        model = self.build("model.f90", """
+            use fdsm
+            type(fdsm_block) :: dsm
+            character :: letter
+            call dsm%attach()
+            open (10, file='/dev/stdin', access='stream', action='read')
+            open (1000, file='log', access='stream')
+            do i = 1, 3
+              read (10) letter
+              write (1000) letter
+              call dsm%checkpoint(1_8)
+            end do
+            call kill(getpid(), 9)
+            end""")
+        self.job(("sh", "-c", 'echo abcdef | "$0"', *model), status=137)
+        self.assertEqual(self.text(), "abc")
+
+    def test_a_failed_write_refuses_checkpoints_until_a_restore(self):
+        self.job(self.build("model.c", """
+            int main(void) {
+              fdsm_t* dsm;
+              FILE* const log = fopen("log", "a");
+              CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_keep_file(dsm, "log") && !fdsm_restore(dsm, NULL));
+              fputs("1", log), CHECK(fdsm_checkpoint(dsm, 1) == FDSM_OK);
+              fill_disk(1), fputs("2", log), fflush(log), fill_disk(0);
+              for (int i = 0; i < 2; i++) fputs("3", log), CHECK(fdsm_checkpoint(dsm, 3) == FDSM_INVALID);
+              CHECK(fdsm_restore(dsm, NULL) == FDSM_OK);
+              fputs("23", log), CHECK(!fdsm_checkpoint(dsm, 3) && !fdsm_detach(dsm));
+            }"""))
+        self.assertEqual(self.text(), "123")
+
+    def test_a_disk_that_fills_after_the_last_checkpoint_or_after_the_detach_fails_the_job(self):
+        model = self.build("model.c", """
+            int main(int count, char** words) {
+              fdsm_t* dsm;
+              FILE* const log = fopen("log", "a");
+              CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_keep_file(dsm, "log") && !fdsm_restore(dsm, NULL));
+              fputs("last step", log), fill_disk(count > 1);
+              CHECK(fdsm_detach(dsm) == (count > 1 ? FDSM_INVALID : FDSM_OK));
+              fputs("summary", log), fill_disk(1);
+            }""")
+        for words in [], ["early"]:
+            self.assertIn("log lacks output", self.job((*model, *words), "--fresh", status=1))
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,129 @@
+"""Keeping a file does its writers no harm, and lets none of them harm the file."""
+
+import os
+import struct
+import unittest
+
+from models import ModelTest, python
+from user import run
+
+IN_TURN = """
+    use fdsm
+    type(fdsm_block) :: dsm
+    integer(8) :: first
+    integer :: step
+    call dsm%attach()
+    open (10, file='early', position='append')
+    call dsm%keep_file('early'); call dsm%keep_file('records'); call dsm%keep_file('brief')
+    call dsm%restore(first)
+    open (newunit=n, file='records', position='append', form='unformatted')
+    do step = int(first) + 1, 8
+      open (12, file='brief', position='append', action='write')
+      call dsm%barrier()
+      write (12, '(i0)') step
+      close (12)
+      if (mod(step, 2) == dsm%rank) then
+        write (10, '(i0)') step
+        write (n) spread(step, 1, 50000)
+        flush (10); flush (n)
+      end if
+      if (step == 6 .and. first == 0 .and. dsm%rank == 0) call kill(getpid(), 9)
+      if (step == 4) call dsm%checkpoint(4_8)
+    end do
+    call dsm%detach()
+    end
+    """
+
+
+class Writers(ModelTest):
+    def test_fortran_ranks_append_to_one_file_whenever_they_open_it_and_however_they_are_linked(self):
+        records = b"".join(struct.pack("50002i", 200000, *[step] * 50000, 200000) for step in range(1, 9))
+        for flags in [], ["-static-libgfortran", "-no-pie"]:
+            self.remove("early", "records", "brief")
+            self.job(self.build("model.f90", IN_TURN, *flags), "--fresh", ranks=2)
+            self.assertEqual(self.text("early").split(), list("12345678"))
+            self.assertEqual(self.text("brief").split(), sorted("12345678" * 2))
+            self.assertTrue((self.folder / "records").read_bytes() == records)
+
+    def test_fortran_ranks_put_their_rows_in_place_after_a_cut(self):
+        self.job(self.build("model.f90", """
+            use fdsm
+            type(fdsm_block) :: dsm
+            integer(8) :: first, row
+            call dsm%attach(); call dsm%keep_file('log')
+            open (10, file='log', access='direct', form='formatted', recl=1)
+            call dsm%restore(first)
+            do row = first + 1 + dsm%rank, 8, 2
+              if (dsm%rank == 0) call dsm%barrier()
+              write (10, '(i1)', rec=row) row
+              flush (10)
+              if (dsm%rank == 1) call dsm%barrier()
+              if (row == 5 .and. first == 0) call kill(getpid(), 9)
+              if (row <= 2) call dsm%checkpoint(2_8)
+            end do
+            call dsm%detach()
+            end"""), ranks=2)
+        self.assertEqual(self.text(), "12345678")
+
+    def test_a_fortran_record_that_other_output_has_come_into_fails_the_job(self):
+        model = self.build("model.f90", """
+            use fdsm
+            type(fdsm_block) :: dsm
+            integer :: field(50000) = 0
+            interface
+              integer function shell(command) bind(c, name='system')
+                character :: command(*)
+              end function
+            end interface
+            call dsm%attach(); call dsm%keep_file('log')
+            open (10, file='log', position='append', form='unformatted')
+            write (10) field, shell('echo other >> log'//char(0))
+            end""")
+        self.assertIn("is mixed with another process's output", self.job(model, status=1))
+
+    def test_a_rank_whose_node_has_lost_its_lease_writes_nothing_even_after_its_detach(self):
+        model = self.build("model.c", """
+            int main(int count, char** words) {
+              fdsm_t* dsm;
+              void* base;
+              CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_keep_file(dsm, "log") && !fdsm_restore(dsm, NULL));
+              if (count > 2) CHECK(fdsm_map(dsm, &base) == FDSM_OK);
+              if (count > 1) CHECK(fdsm_detach(dsm) == FDSM_OK);
+              if (!first_time()) return 0;
+              const int node = own_node(), launcher = atoi(getenv("LAUNCHER"));
+              char waker[200];
+              sprintf(waker, "(sleep 3; kill -CONT %d %d; kill -KILL %d) &", node, launcher, getpid());
+              kill(launcher, SIGSTOP), kill(node, SIGSTOP), CHECK(system(waker) == 0);
+              for (int i = 0; i < 25; i++) usleep(100000);
+              fclose(fopen("log", "a")), pause();
+            }""")
+        for words in [], ["detached"], ["detached", "mapped"]:
+            self.remove("died")
+            launcher = "sh", "-c", 'LAUNCHER=$$ exec "$@"', "sh", *self.launcher("--fresh")
+            run(*launcher, *model, *words, cwd=self.folder)
+            self.assertFalse((self.folder / "log").exists(), words)
+
+    def test_the_programs_lock_outlasts_checkpoints_and_cuts_at_no_cost_in_descriptors(self):
+        self.job(python("""
+            import fcntl, subprocess
+            log = open("log", "a"); fcntl.lockf(log, fcntl.LOCK_EX)
+            block.keep_file("log")
+            counts = []
+            for step in 1, 2, 3:
+                block.restore(), log.write("saved"), block.checkpoint(step), log.write("undone")
+                counts.append(len(os.listdir("/proc/self/fd")))
+            probe = "import fcntl; fcntl.lockf(open('log', 'a'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
+            assert b"BlockingIOError" in subprocess.run([sys.executable, "-c", probe], stderr=-1).stderr
+            assert counts[1] == counts[2]
+            """))
+
+    def test_a_file_that_has_been_made_read_only_stops_no_checkpoint_or_restore(self):
+        as_user = "setpriv", "--inh-caps", "-dac_override", "--bounding-set", "-dac_override"
+        self.job(as_user * (os.geteuid() == 0) + python("""
+            block.keep_file("log"), block.restore(), append("log", "last year")
+            os.chmod("log", 0o400), block.checkpoint(1), block.restore()
+            """))
+
+
+if __name__ == "__main__":
+    unittest.main()
