@@ -4,6 +4,7 @@
 
 #include "cli/job_options.h"
 #include "cli/site_options.h"
+#include "launch/archive_source.h"
 #include "launch/slurm/batch.h"
 #include "system/files.h"
 
@@ -49,10 +50,9 @@ Result<> settle_archives(launch::ArchiveOptions& archive) {
   for (std::string* folder : {&archive.folder, &archive.source}) {
     if (!folder->empty()) *folder = plain_path(*folder);
   }
-  if (archive.from && (archive.source.empty() || archive.source == archive.folder))
-    archive.source = std::exchange(archive.folder, "");
-  return archive.from && archive.source.empty() ? fail("--from needs --archive, where that copy is")
-                                                : Result<>{};
+  if (archive.from && archive.source.empty() && archive.folder.empty())
+    return fail("--from needs --archive, where that copy is");
+  return {};
 }
 
 void add_run_options(CLI::App& command, const std::shared_ptr<launch::RunOptions>& options,
@@ -105,7 +105,10 @@ void add_run(CLI::App& app) {
       ->transform(without_leading_zeros)
       ->type_name("RANKS")
       ->check(CLI::Range(1U, job::most_ranks).description(""));
-  add_run_options(command, options, [options] { return launch::run_job(*options); });
+  add_run_options(command, options, [options] {
+    launch::settle_source(options->order.archive);
+    return launch::run_job(*options);
+  });
   command.footer("Example: fdsm run -n 16 --size 4G --dir run1 -- ./model --steps 1000");
 }
 
@@ -119,6 +122,8 @@ void add_batch(CLI::App& app) {
   command.add_option("--all-hosts", options->all_hosts)->group("");
   command.add_option("--submission", options->run.order.batch_job.id)->group("");
   command.add_option("--start", options->run.order.batch_job.requeues)->group("");
+  command.add_option("--member", options->run.order.batch_job.array_index)->group("");
+  command.add_flag("--dir-is-taken", options->dir_is_taken)->group("");
   command.add_flag("--spent-fresh", options->has_spent_fresh)->group("");
   command.add_flag("--rejoin", options->rejoins)->group("");
   add_run_options(command, {options, &options->run}, [options] { return launch::run_batch(*options); });

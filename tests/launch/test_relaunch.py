@@ -1,8 +1,10 @@
 """`fdsm join --launcher` goes by the job's record, whatever status the launcher gives."""
 
 import os
+import re
 import signal
 import unittest
+from pathlib import Path
 
 from jobs import STEPPER, JobTest, environment_of, eventually, node_pid, steps
 from user import FDSM, Background, cluster
@@ -48,6 +50,21 @@ class Relaunch(JobTest):
     def test_a_kill_is_a_loss_although_the_launcher_gives_an_error_of_its_own(self):
         job = self.start(1)
         self.signal_rank(signal.SIGKILL)
+        self.await_restart(job)
+        self.finish(job)
+
+    def test_a_rank_that_fails_because_its_daemon_is_gone_is_lost(self):
+        # The launcher outlives its daemon, for as long as the rank's output is open.
+        (self.folder / "daemon").write_text(LAUNCHER)
+        (self.folder / "launcher").write_text('sh daemon "$@" | cat; [ -e stop ] || exit 205')
+        job = self.start()
+        while not steps("join", job.output):
+            job.await_line(" ")
+        status = Path(f"/proc/{steps('join', job.output)[0]}/status")
+        daemon = re.search(r"PPid:\s(\d+)\n", status.read_text())
+        os.kill(int(daemon[1]), signal.SIGKILL)
+        eventually(lambda: daemon[0] not in status.read_text(), "the daemon had gone")
+        self.signal_rank(signal.SIGABRT)
         self.await_restart(job)
         self.finish(job)
 

@@ -25,14 +25,15 @@ class BatchTest(SlurmTest):
         (self.folder / "draft").rename(self.folder / "job")
 
     def start(self, options="", job=7, redirect="", **variables):
-        slurm = {"SLURM_JOB_ID": str(job), "SLURM_CLUSTER_NAME": "test"} | variables
-        batch = f"fdsm batch --size 16M --dir run {options} 1 ./model {redirect}"
+        slurm = {"SLURM_JOB_ID": str(job), "SLURM_CLUSTER_NAME": "test", "FDSM_DIR": "run"} | variables
+        batch = f"fdsm batch --size 16M {options} 1 ./model {redirect}"
         # In a session of its own, so that a signal from here comes from outside the job.
         return self.submit({1: 1}, f"setsid env PATH=$PWD/bin:$PATH SLURM_TASK_PID=$$ {batch}", **slurm)
 
-    def member(self, index, options=""):
+    def member(self, index, options="", chain="--chain", **more):
+        self.slurm_says(ArrayTaskId=index)
         array = {"SLURM_ARRAY_JOB_ID": "7", "SLURM_ARRAY_TASK_MIN": "1", "SLURM_ARRAY_TASK_ID": str(index)}
-        return self.start(f"--chain {options}", 7 + index, **array)
+        return self.start(f"{chain} {options}", 7 + index, **array, **more)
 
     def requeued(self, options="", **more):
         self.slurm_says(Restarts=1)
@@ -107,6 +108,26 @@ class Submissions(BatchTest):
             note.unlink()
         self.assert_runs_nothing(75, "`fdsm stop` was given", self.requeued("--continue"))
         self.assert_requeues(0)
+
+
+class Members(BatchTest):
+    def test_each_member_branches_from_its_own_archive(self):
+        self.stop_file.touch()
+        for index in 1, 2:
+            self.assertEqual(self.member(index, "--archive copies1", "").finish()[0], 0)
+        status, output = self.member(2, "--dir branch --archive copies1 --from 1", "").finish()
+        self.assertEqual((status, "copies1-2" in output), (0, True), output)
+
+    def test_members_that_both_find_their_index_in_the_variable_do_not_share_its_folder(self):
+        saved = [self.signal_launcher(self.member(i, "--fresh", "", FDSM_DIR="disk1/run2")) for i in (1, 2)]
+        self.assertEqual(len(list(self.folder.glob("disk1/*/cluster.toml"))), 2)
+        for index in 2, 1:
+            self.assert_goes_on(saved[index - 1], self.member(index, "--continue", "", FDSM_DIR="disk1/run2"))
+
+    def test_the_submitting_jobs_index_names_no_folder_but_may_mean_another_experiment(self):
+        saved = self.signal_launcher(self.start())
+        self.assert_runs_nothing(1, "another environment", self.start(job=8, SLURM_ARRAY_TASK_ID="3"))
+        self.assert_goes_on(saved, self.start("--continue", 9, SLURM_ARRAY_TASK_ID="3"))
 
 
 class Requeues(BatchTest):

@@ -228,7 +228,9 @@ class Member {
 
   std::string blame(const Casualty& casualty) {
     status_ = casualty.status;
-    const bool failed = casualty.cause == Casualty::Cause::failure && !died_of(order_.stop, casualty);
+    // A rank that has lost MPI's daemon exits with an error.
+    const bool failed = casualty.cause == Casualty::Cause::failure && !died_of(order_.stop, casualty) &&
+                        ::getppid() == starter_;
     blame_ = failed                                         ? job::Blame::program
              : casualty.cause == Casualty::Cause::bystander ? job::Blame::other_rank
                                                             : job::Blame::loss;
@@ -255,6 +257,7 @@ class Member {
   const Order& order_;
   const std::uint32_t rank_;
   const bool under_mpi_;
+  const int starter_ = ::getppid();
   const Duration patience_;
   const bool gives_up_on_ranks_;
   const Timeout call_timeout_ = call_timeout_for(site_.config);

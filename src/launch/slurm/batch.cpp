@@ -1,9 +1,10 @@
 #include "launch/slurm/batch.h"
 
 #include <charconv>
-#include <regex>
 
+#include "launch/archive_source.h"
 #include "launch/slurm/batch_steps.h"
+#include "launch/slurm/member_paths.h"
 #include "launch/slurm/requeue.h"
 #include "launch/slurm/slurm.h"
 #include "launch/slurm/submission.h"
@@ -19,18 +20,6 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t usual_batch_size = std::uint64_t{64} << 30;
 constexpr Duration usual_stop_before = 5min;
 
-/// A path whose last number is the member's index is left as it is, so only one member can keep
-/// "/disk1/run2". Scripts that set FDSM_DIR for each member may have put the index anywhere in it.
-std::string for_member(std::string path, const std::string& index) {
-  static const std::regex number{"[1-9][0-9]*|0(?![0-9])"};
-  std::vector<std::string> numbers(std::sregex_token_iterator{path.cbegin(), path.cend(), number},
-                                   std::sregex_token_iterator{});
-  if (!numbers.empty() && path != environment_variable("FDSM_DIR"))
-    numbers.erase(numbers.begin(), numbers.end() - 1);
-  if (path.empty() || index.empty() || std::ranges::count(numbers, index) != 0) return path;
-  return plain_path(path).string() + "-" + index;
-}
-
 /// Every host comes to the same result.
 Result<> complete_batch(BatchOptions& options) {
   Order& order = options.run.order;
@@ -45,13 +34,20 @@ Result<> complete_batch(BatchOptions& options) {
       order.command.size() < 2)
     return fail("give the options, the number of ranks, and then the program");
 
-  const std::string index{options.chain ? "" : environment_variable("SLURM_ARRAY_TASK_ID")};
+  const std::string& index = order.batch_job.array_index;
+  if (options.launch.empty()) {
+    order.batch_job = slurm::submission(options.chain);
+    const auto taken = is_taken_by_other_member(site, index);
+    FDSM_TRY(taken);
+    options.dir_is_taken = *taken;
+  }
   const std::string branch = order.archive.from ? fmt::format("-from-{}", *order.archive.from) : "";
   site.dir = site.dir.empty()
                  ? folder_named_after(order.command) + branch + (index.empty() ? "" : "-" + index)
-                 : for_member(site.dir, index);
+                 : for_member(site.dir, index, options.dir_is_taken);
   order.command.erase(order.command.begin());
   order.archive.folder = for_member(order.archive.folder, index);
+  settle_source(order.archive);
   site.usual_size = usual_batch_size;
   site.slurm = options.run.label = true;
   return {};
@@ -66,7 +62,6 @@ Result<int> be_launcher(BatchOptions options) {
     order.continues = true;
   }
   if (options.has_spent_fresh) order.fresh = false;
-  order.batch_job.array_index = slurm::array_index();
   StepReporter reporter{options.launch};
   order.on_record = [&](const job::JobRecord& record) { reporter.follow(record); };
   bool job_ended = false;
@@ -96,7 +91,6 @@ Result<int> run_batch(BatchOptions options) {
   auto words = own_arguments();
   FDSM_TRY(words);
   words->erase(words->begin(), words->begin() + 2);
-  order.batch_job = options.chain ? slurm::chain() : slurm::batch_job();
   if (options.chain) ::unsetenv("SLURM_ARRAY_TASK_ID");
   auto submission = Submission::find(options, has_own_folder);
   FDSM_TRY(submission);
@@ -104,6 +98,9 @@ Result<int> run_batch(BatchOptions options) {
   FDSM_TRY(submission->begin());
   words->insert(words->begin(), {fmt::format("--submission={}", order.batch_job.id),
                                  fmt::format("--start={}", submission->start_number())});
+  if (!order.batch_job.array_index.empty())
+    words->insert(words->begin(), "--member=" + order.batch_job.array_index);
+  if (options.dir_is_taken) words->insert(words->begin(), "--dir-is-taken");
   if (submission->has_spent_fresh()) words->insert(words->begin(), "--spent-fresh");
   if (submission->continues() && !order.fresh) words->insert(words->begin(), "--continue");
   if (order.stop.before == Duration{} && slurm::has_controller()) {

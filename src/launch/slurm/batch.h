@@ -13,6 +13,7 @@ struct BatchOptions {
   std::string launch;  ///< Empty in that command itself.
   std::string all_hosts;
   bool has_spent_fresh = false;  ///< See Submission.
+  bool dir_is_taken = false;     ///< See is_taken_by_other_member().
   bool rejoins = false;          ///< The job has begun, so nothing may be erased or given up any more.
 };
 

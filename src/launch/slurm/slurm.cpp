@@ -29,6 +29,12 @@ std::uint32_t number_at(std::string_view text) {
 
 std::uint32_t job_number() { return number_at(first_set({"SLURM_JOB_ID"})); }
 
+const Result<JobStatus>& status_at_start() {
+  const auto ask = [](auto&&...) { return job_status(); };
+  static const Result<JobStatus> status = has_controller() ? ask().or_else(ask).or_else(ask) : fail("");
+  return status;
+}
+
 /// "4(x2),3" gives 4, 4 and 3.
 std::vector<unsigned> tasks_by_host() {
   std::vector<std::string> parts;
@@ -88,19 +94,18 @@ std::string_view array_index() {
 }
 
 std::uint32_t restarts() {
-  static const std::uint32_t count = [] {
-    // Slurm sets this only after a restart. Until then it is that of the job which has submitted ours.
-    const std::uint32_t told = number_at(first_set({"SLURM_RESTART_COUNT"}));
-    if (told == 0 || !has_controller()) return told;
-    const auto ask = [](auto&&...) { return job_status(); };
-    return ask().or_else(ask).or_else(ask).value_or(JobStatus{.restarts = told}).restarts;
-  }();
-  return count;
+  // Slurm sets this only after a restart. Until then it is that of the job which has submitted ours.
+  const std::uint32_t told = number_at(first_set({"SLURM_RESTART_COUNT"}));
+  return told != 0 && status_at_start() ? status_at_start()->restarts : told;
 }
 
 BatchJob batch_job() { return {job_number(), restarts(), std::string{array_index()}}; }
 
-BatchJob chain() {
+BatchJob submission(bool chain) {
+  // Slurm sets these only in an array. Elsewhere they are those of the job which has submitted ours.
+  const bool seems_member = !first_set({"SLURM_ARRAY_TASK_ID", "SLURM_ARRAY_JOB_ID"}).empty();
+  if (!seems_member || (status_at_start() && !status_at_start()->in_array)) return {job_number(), restarts()};
+  if (!chain) return batch_job();
   constexpr std::uint32_t starts_a_member = 1024;
   const std::uint32_t place = number_at(first_set({"SLURM_ARRAY_TASK_ID"})) -
                               number_at(first_set({"SLURM_ARRAY_TASK_MIN", "SLURM_ARRAY_TASK_ID"}));

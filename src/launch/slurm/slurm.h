@@ -16,8 +16,8 @@ namespace fdsm::launch::slurm {
 /// How often our job has been requeued. The first call may ask the controller.
 [[nodiscard]] std::uint32_t restarts();
 [[nodiscard]] BatchJob batch_job();
-/// Our job's array as one batch job, of which each member is another start.
-[[nodiscard]] BatchJob chain();
+/// For the command in a batch script. A `chain` is one batch job, of which each member is another start.
+[[nodiscard]] BatchJob submission(bool chain);
 /// Tells one srun from any other, unless they have the same $FDSM_LAUNCH.
 [[nodiscard]] std::string step();
 /// A --port for our job. Jobs get the same only if their numbers differ by a multiple of 307. Zero outside a

@@ -131,6 +131,7 @@ Result<JobStatus> job_status() {
         .running = value_in(job, "JobState") == "RUNNING" || value_in(job, "JobState") == "SUSPENDED",
         .may_be_requeued = value_in(job, "BatchFlag") != "0" && value_in(job, "Requeue") != "0",
         .preempted = number_in(job, "PreemptTime") >= std::max<std::int64_t>(number_in(job, "StartTime"), 1),
+        .in_array = !value_in(job, "ArrayTaskId").empty(),
         .restarts = static_cast<std::uint32_t>(number_in(job, "Restarts")),
         .time_left = limit ? *limit - parse_time_left(value_in(job, "RunTime")).value_or(Duration{})
                            : Duration::max()};

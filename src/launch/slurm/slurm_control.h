@@ -24,6 +24,7 @@ struct JobStatus {
   bool running = true;          ///< Slurm has not begun to end or requeue it.
   bool may_be_requeued = true;  ///< It is a batch job that allows that.
   bool preempted = false;
+  bool in_array = false;
   std::uint32_t restarts = 0;
   Duration time_left{};
 };

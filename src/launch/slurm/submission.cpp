@@ -26,7 +26,7 @@ std::string sha256_of(const std::vector<std::string>& words) {
 }
 
 /// Without what differs from login to login, and from job to job.
-std::string submitted_environment() {
+std::string submitted_environment(const BatchJob& job) {
   constexpr auto varying = std::to_array<std::string_view>(
       {"SLURM",     "SRUN_",        "SBATCH_",      "SSH_",         "XDG_",         "DBUS_",
        "KRB5",      "TERM_PROGRAM", "TERM_SESSION", "CUDA_VISIBLE", "ROCR_VISIBLE", "GPU_DEVICE",
@@ -38,6 +38,9 @@ std::string submitted_environment() {
     if (std::ranges::none_of(varying, [&](std::string_view start) { return text.starts_with(start); }))
       entries.emplace_back(text);
   }
+  // One that is only inherited does not name the folder, but the program may still read it.
+  if (const std::string_view index = environment_variable("SLURM_ARRAY_TASK_ID"); index != job.array_index)
+    entries.emplace_back(index);
   std::ranges::sort(entries);
   return sha256_of(entries) + "  -\n";  // As sha256sum prints it.
 }
@@ -47,14 +50,15 @@ std::vector<fs::path> notes_with(const std::string& stem) {
   std::error_code error;
   for (fs::directory_iterator entry{fs::path{stem}.parent_path(), error}, end; entry != end;
        entry.increment(error)) {
-    if (entry->path().string().starts_with(stem)) found.push_back(entry->path());
+    if (entry->path().string().starts_with(stem) && is_own_file(entry->path()))
+      found.push_back(entry->path());
   }
   return found;
 }
 
 std::set<std::string> texts_of(const std::vector<fs::path>& notes) {
   std::set<std::string> texts;
-  for (const fs::path& note : notes) texts.insert(read_file(note).value_or(""));
+  for (const fs::path& note : notes) texts.insert(read_own_file(note).value_or(""));
   return texts;
 }
 
@@ -85,7 +89,7 @@ Result<Submission> Submission::find(const BatchOptions& options, bool in_folder)
   found.start_ = fmt::format("{}.{}", environment_variable("SLURM_JOB_ID"), slurm::restarts());
   found.input_ = fmt::format("{:x}", digest_of_file(batch_input()));
 
-  const auto noted = SubmissionState::from_text(read_file(found.state_note_).value_or(""));
+  const auto noted = SubmissionState::from_text(read_own_file(found.state_note_).value_or(""));
   const bool same_start = noted && noted->start == found.start_;
   // Slurm uses its numbers again in the end.
   found.is_later_start_ = noted && !same_start && (options.chain || slurm::restarts() != 0);
@@ -138,7 +142,7 @@ Result<> Submission::compare_with_others() {
   std::set<std::string> own;
   if ((options_.chain || slurm::restarts() != 0) && !state_.repeated) own = texts_of(notes_with(name));
   if (own.empty() || (is_later_start_ && state_.input != "-" && state_.input != input_)) {
-    own = {submitted_environment() + (input_ == "0" ? "" : input_ + "\n")};
+    own = {submitted_environment(order.batch_job) + (input_ == "0" ? "" : input_ + "\n")};
     own_ = fmt::format("{}{:x}", name, std::random_device{}());
     // Where no note can ever be written, no job goes on unasked.
     if (Result<> written = write_private_file(own_, *own.begin()); !earlier.empty()) FDSM_TRY(written);
