@@ -4,6 +4,7 @@ add_test(NAME arrays.directory COMMAND array_directory_test)
 
 fdsm_user_test(arrays.cluster test_arrays.py)
 fdsm_user_test(arrays.halos test_tiles.py CLASS Halos)
+fdsm_user_test(arrays.shared_tiles test_shared_tiles.py PROCESSORS 2)
 fdsm_user_test(arrays.whole test_tiles.py CLASS WholeArrays)
 fdsm_user_test(arrays.recut_others test_recuts.py CLASS OtherProcesses)
 fdsm_user_test(arrays.recut_viewers test_recuts.py CLASS Viewers)

@@ -21,6 +21,21 @@ Purpose purpose_of(Purpose::Kind kind, const arrays::Array& array, const arrays:
   return {.kind = kind, .argument = std::hash<std::string>{}(text)};
 }
 
+Checked<std::uint64_t> reduce_over_ranks(const Attachment& self, Reduction reduction, std::uint64_t value) {
+  if (self.place->ranks == 1) return value;
+  const call::Barrier meeting{.purpose = {.kind = Purpose::Kind::allreduce,
+                                          .element = Element::uint64,
+                                          .reduction = reduction,
+                                          .argument = 1,
+                                          .bytes = sizeof value},
+                              .values = job::bytes_of(value)};
+  const auto answer = arrays::ask(*self.link, meeting, {});
+  ARRAYS_TRY(answer);
+  const std::vector<std::byte>& values = std::get<Combined>(answer->report).values;
+  std::memcpy(&value, values.data(), std::min(values.size(), sizeof value));
+  return value;
+}
+
 Opening::Opening(Attachment& self, const arrays::Array& wanted, const arrays::Cut& cut)
     : self_(self),
       wanted_(wanted),
@@ -46,21 +61,11 @@ Checked<void> Opening::check_released() const {
   self_.listing->visit_all([&](Attachment& handle) {
     if (handle.views.has_other_than(wanted_, heading_)) holder = rank_;
   });
-  if (self_.place->ranks > 1) {
-    const call::Barrier meeting{.purpose = {.kind = Purpose::Kind::allreduce,
-                                            .element = Element::uint32,
-                                            .reduction = Reduction::min,
-                                            .argument = 1,
-                                            .bytes = sizeof holder},
-                                .values = job::bytes_of(holder)};
-    const auto answer = arrays::ask(*self_.link, meeting, {});
-    ARRAYS_TRY(answer);
-    const std::vector<std::byte>& values = std::get<Combined>(answer->report).values;
-    std::memcpy(&holder, values.data(), std::min(values.size(), sizeof holder));
-  }
-  if (holder == nobody) return {};
+  const auto first = reduce_over_ranks(self_, Reduction::min, holder);
+  ARRAYS_TRY(first);
+  if (*first == nobody) return {};
   return Views::refuse_unreleased(wanted_,
-                                  holder == rank_ ? "this process" : "rank " + std::to_string(holder));
+                                  *first == rank_ ? "this process" : "rank " + std::to_string(*first));
 }
 
 // The meeting keeps a rank that is slow to read the restored heading from finding the new one.

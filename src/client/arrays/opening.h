@@ -12,6 +12,10 @@ struct Attachment;
 /// Ranks that name another array or cut at a meeting end the job.
 [[nodiscard]] Purpose purpose_of(Purpose::Kind kind, const arrays::Array& array, const arrays::Cut& cut);
 
+/// A meeting of its own.
+[[nodiscard]] arrays::Checked<std::uint64_t> reduce_over_ranks(const Attachment& self, Reduction reduction,
+                                                               std::uint64_t value);
+
 /// For one use. The handle must map the block. A refusal comes to every rank, and has changed nothing.
 class Opening {
  public:

@@ -1,7 +1,5 @@
 #include "client/arrays/tiles.h"
 
-#include <atomic>
-
 #include "arrays/connected.h"
 #include "client/arrays/opening.h"
 #include "client/attachment.h"
@@ -16,6 +14,8 @@ using arrays::Heading;
 /// process from the next by the value that it waits for.
 constexpr int number_bits = 16;
 static_assert(arrays::most_arrays < 1U << number_bits);
+/// A count above this is taken for another cut's cells, and begins again before it could wrap.
+constexpr std::uint64_t highest_start = std::uint64_t{1} << 40;
 
 }  // namespace
 
@@ -50,6 +50,7 @@ Tile::Tile(Attachment& self, std::byte* block, arrays::Premises premises, const 
                    berths[*other] + theirs.cells,
                    berths[*other] + theirs.word});
   }
+  found_ = last_exchange();
 }
 
 Checked<bool> Tile::in_place() const {
@@ -57,11 +58,11 @@ Checked<bool> Tile::in_place() const {
 }
 
 Checked<void> Tile::after_restore() {
-  words_cleared_ = sent_ = false;
-  exchanges_ = 0;  // Some ranks may have begun one more than others.
+  timed_out_.reset();
   const auto stayed = in_place();
   ARRAYS_TRY(stayed);
   if (!*stayed) ARRAYS_TRY(Opening{self_, array(), cut()}.repeat());
+  found_ = last_exchange();
   return {};
 }
 
@@ -83,11 +84,65 @@ void Tile::declare_mailboxes() const {
   }
 }
 
-void Tile::store_word(std::uint64_t offset, std::uint64_t value) const {
-  std::atomic_ref{*reinterpret_cast<std::uint64_t*>(block_ + offset)}.store(value, std::memory_order_release);
+std::atomic_ref<std::uint64_t> Tile::word(const Passage& passage, std::uint64_t exchange) const {
+  return std::atomic_ref{
+      *reinterpret_cast<std::uint64_t*>(block_ + passage.word + exchange % 2 * set_bytes_)};
+}
+
+std::uint64_t Tile::value_of(std::uint64_t exchange) const { return exchange << number_bits | number(); }
+
+std::uint64_t Tile::last_exchange() const {
+  std::uint64_t last = 0;
+  for (std::uint64_t set = 0; set < 2 && !out_.empty(); ++set) {
+    const std::uint64_t value = word(out_.front(), set).load(std::memory_order_relaxed);
+    if (value == value_of(value >> number_bits)) last = std::max(last, value >> number_bits);
+  }
+  return last;
+}
+
+// The words may hold another cut's cells, or the counts of a run that ended in the middle of an exchange.
+// They are changed only once all ranks have come, since one may still be waiting for the last.
+Checked<void> Tile::agree_on_count() const {
+  Purpose meeting = purpose_of(Purpose::Kind::tile_refresh, array(), cut());
+  ARRAYS_TRY(arrays::ask(*self_.link, call::Barrier{meeting}, {}));
+  if (out_.empty()) return {};
+  const auto whole = Caller::Whole::to_the_end(*self_.link);
+  const std::uint64_t own = last_exchange();
+  const auto last = reduce_over_ranks(self_, Reduction::max, own < highest_start ? own : 0);
+  ARRAYS_TRY(last);
+  for (const Passage& passage : out_) {
+    word(passage, *last + 1) = 0;
+    word(passage, *last) = value_of(*last);
+  }
+  ++meeting.part;
+  return arrays::ask(*self_.link, call::Barrier{meeting}, {}).map([](const Answer&) {});
 }
 
 // A neighbour whose word shows exchange n has read our n - 1, so that set of mailboxes is free for n + 1.
+void Tile::send(std::uint64_t exchange) const {
+  for (const Passage& passage : out_) {
+    passage.runs.copy(memory(), block_ + passage.cells + exchange % 2 * set_bytes_);
+    word(passage, exchange).store(value_of(exchange), std::memory_order_release);
+  }
+  for (const arrays::Runs& runs : wrapped_) runs.copy(memory(), memory());
+}
+
+int Tile::receive(std::uint64_t exchange) const {
+  const std::uint64_t set = exchange % 2 * set_bytes_;
+  for (const Passage& passage : in_) {
+    const int code = fdsm_wait_at_least(&self_, passage.word + set, value_of(exchange));
+    if (code != FDSM_OK) return code == FDSM_UNAVAILABLE ? FDSM_UNKNOWN : code;
+  }
+  if (std::ranges::any_of(
+          in_, [&](const Passage& passage) { return word(passage, exchange) != value_of(exchange); })) {
+    return fail(Outcome::invalid,
+                "a neighbour's mailbox of " + arrays::label_of(array().name) +
+                    " does not hold this refresh's cells; every rank must open the tile again");
+  }
+  for (const Passage& passage : in_) passage.runs.copy(block_ + passage.cells + set, memory());
+  return FDSM_OK;
+}
+
 int Tile::refresh() {
   // A restore or a load by another process takes no notice of a viewer.
   if (!self_.place->in_job) {
@@ -96,37 +151,20 @@ int Tile::refresh() {
     if (!*stayed)
       return fail(Outcome::invalid, "the tile's array has been cut anew; release it and open it again");
   }
-  // They may hold an earlier run's numbers, or another cut's cells.
-  if (!words_cleared_) {
+  if (found_) {
     fetch_ahead();
-    for (const Passage& passage : out_) {
-      store_word(passage.word, 0);
-      store_word(passage.word + set_bytes_, 0);
+    // Counts only rise, so this tells whether another process of the rank has held the meeting since.
+    if (found_ == last_exchange()) {
+      if (const auto agreed = agree_on_count(); !agreed) return arrays::report(agreed.error());
     }
-    const Call meeting = call::Barrier{purpose_of(Purpose::Kind::tile_refresh, array(), cut())};
-    if (const Outcome met = self_.link->call(meeting, self_.timeout()).outcome; met != Outcome::ok)
-      return raw(met);
-    words_cleared_ = true;
+    found_.reset();
     declare_mailboxes();
   }
-  const bool fresh = !std::exchange(sent_, true);
-  exchanges_ += fresh ? 1 : 0;
-  const std::uint64_t set = exchanges_ % 2 * set_bytes_;
-  const std::uint64_t value = exchanges_ << number_bits | premises_.number();
-  if (fresh) {
-    for (const Passage& passage : out_) {
-      passage.runs.copy(memory(), block_ + passage.cells + set);
-      store_word(passage.word + set, value);
-    }
-    for (const arrays::Runs& runs : wrapped_) runs.copy(memory(), memory());
-  }
-  for (const Passage& passage : in_) {
-    const int code = fdsm_wait_at_least(&self_, passage.word + set, value);
-    if (code != FDSM_OK) return code == FDSM_UNAVAILABLE ? FDSM_UNKNOWN : code;
-  }
-  for (const Passage& passage : in_) passage.runs.copy(block_ + passage.cells + set, memory());
-  sent_ = false;
-  return FDSM_OK;
+  std::uint64_t exchange = last_exchange();
+  if (timed_out_ != exchange) send(++exchange);
+  const int code = receive(exchange);
+  timed_out_ = code == FDSM_OK ? std::nullopt : std::optional{exchange};
+  return code;
 }
 
 std::uint64_t OpenTiles::add(std::shared_ptr<Tile> tile) {
@@ -159,10 +197,11 @@ int OpenTiles::after_restore(Attachment& self) {
   // The restore is done, and a call that was made again would be another.
   const auto whole = Caller::Whole::to_the_end(*self.link);
   const std::lock_guard guard{mutex_};
+  int last_failure = FDSM_OK;
   for (const auto& [id, tile] : tiles_) {
-    if (const auto moved = tile->after_restore(); !moved) return arrays::report(moved.error());
+    if (const auto moved = tile->after_restore(); !moved) last_failure = arrays::report(moved.error());
   }
-  return FDSM_OK;
+  return last_failure;
 }
 
 }  // namespace fdsm

@@ -1,6 +1,7 @@
 // The tiled arrays that a handle has open.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -11,7 +12,8 @@ namespace fdsm {
 
 struct Attachment;
 
-/// This rank's tile of one array. Every rank makes the same calls on its own, from one thread.
+/// This rank's tile of one array. Every rank makes the same calls on its own, from one thread at a time. Its
+/// processes and handles may take turns, so the count of exchanges is kept only in the mailboxes.
 class Tile {
  public:
   /// `block` is the mapping. The premises must have room for the cut.
@@ -39,7 +41,14 @@ class Tile {
   [[nodiscard]] arrays::Checked<bool> in_place() const;
   void fetch_ahead() const;
   void declare_mailboxes() const;
-  void store_word(std::uint64_t offset, std::uint64_t value) const;
+  [[nodiscard]] std::atomic_ref<std::uint64_t> word(const Passage& passage, std::uint64_t exchange) const;
+  [[nodiscard]] std::uint64_t value_of(std::uint64_t exchange) const;
+  /// The last that any process of this rank has sent. Zero if the mailboxes show none.
+  [[nodiscard]] std::uint64_t last_exchange() const;
+  /// Gives all ranks the same last exchange.
+  [[nodiscard]] arrays::Checked<void> agree_on_count() const;
+  void send(std::uint64_t exchange) const;
+  [[nodiscard]] int receive(std::uint64_t exchange) const;
 
   Attachment& self_;
   std::byte* block_;
@@ -53,9 +62,9 @@ class Tile {
   std::vector<Passage> in_;
   std::vector<arrays::Runs> wrapped_;  ///< From the tile to its own halos.
 
-  bool words_cleared_ = false;
-  bool sent_ = false;  ///< The exchange timed out, and the next call goes on with it.
-  std::uint64_t exchanges_ = 0;
+  /// Until its first refresh: the last exchange at the opening or the restore.
+  std::optional<std::uint64_t> found_;
+  std::optional<std::uint64_t> timed_out_;  ///< The next call goes on with that exchange.
 };
 
 class OpenTiles {
