@@ -3,6 +3,7 @@
 
 #include "client/attachment.h"
 #include "client/connection/caller.h"
+#include "client/connection/held_locks.h"
 #include "client/guard/vouching.h"
 #include "client/mapped_range.h"
 #include "system/environment.h"
@@ -76,6 +77,7 @@ int fdsm_detach(fdsm_t* dsm) {
     if (code == FDSM_OK) self.link->member().detached();
     if (code == FDSM_OK) writer_guard::outlive(*self.link);
     writer_guard::end_with(*self.link);
+    held_locks::detached(*self.link);
     delete &self;
     return code != FDSM_OK || output ? code : fail(Outcome::invalid, output.error().message);
   });
@@ -152,11 +154,20 @@ int fdsm_lock(fdsm_t* dsm, uint32_t id) {
   return with_attachment(dsm, [&](Attachment& self) {
     const int code = tie(self);
     if (code != FDSM_OK) return code;
-    return make(dsm, call::Lock{{LockSpace::program, id}, static_cast<std::uint32_t>(::gettid())});
+    const int locked =
+        make(dsm, call::Lock{{LockSpace::program, id}, static_cast<std::uint32_t>(::gettid())});
+    if (locked == FDSM_OK || locked == FDSM_HOLDER_DIED) held_locks::taken(*self.link, id);
+    return locked;
   });
 }
 
-int fdsm_unlock(fdsm_t* dsm, uint32_t id) { return confirm(dsm, call::Unlock{{LockSpace::program, id}}); }
+int fdsm_unlock(fdsm_t* dsm, uint32_t id) {
+  return with_attachment(dsm, [&](Attachment& self) {
+    const int code = confirm(dsm, call::Unlock{{LockSpace::program, id}});
+    if (code == FDSM_OK || code == FDSM_UNKNOWN || !self.link->usable()) held_locks::given_up(id);
+    return code;
+  });
+}
 
 int fdsm_counter(fdsm_t* dsm, const char* name, uint64_t* value) {
   return with_attachment(dsm, [&](Attachment& self) -> int {

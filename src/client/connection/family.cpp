@@ -10,6 +10,7 @@
 
 #include "channel/ledger.h"
 #include "channel/stake.h"
+#include "client/connection/held_locks.h"
 #include "client/connection/node_link.h"
 #include "system/unix_socket.h"
 
@@ -310,6 +311,7 @@ void Member::detached() const {
 }
 
 void Member::catch_up() const {
+  if (held_locks::any_lost()) link_.channel().fence("it has lost a lock that it took through another handle");
   if (!has_missed_a_loss()) return;
   link_.channel().lost = record.load()->ledger.lost.load();
   link_.channel().fence("its family lost stores that it had not synced");

@@ -36,7 +36,7 @@ class Member {
   /// `offered` is the file that the node has kept for this process, if any.
   [[nodiscard]] Result<> enter(Fd offered);
   /// At the end of an attach. A process that has stored hears of a loss even if it had no handle then, and
-  /// another member has been told: this fences the link.
+  /// another member has been told: this fences the link. So does a lost lock of which it has not been told.
   void catch_up() const;
   /// Before a mapping or a lock. It keeps the family from other nodes for as long as the link counts.
   [[nodiscard]] Result<> tie();

@@ -8,6 +8,7 @@
 
 #include "channel/encoding.h"
 #include "client/connection/caller.h"
+#include "client/connection/held_locks.h"
 #include "system/environment.h"
 #include "system/unix_socket.h"
 
@@ -278,6 +279,9 @@ std::vector<Answer> NodeLink::call_all(std::span<const Call> calls, Timeout time
       [&](std::size_t index, Channel::Payload& payload) { return encode_call(calls[index], payload); },
       [&](std::size_t index, Kind kind, const Reply& reply, const Channel::Payload& payload) {
         answers[index] = decode_answer(kind, reply, payload);
+        const auto* const made = std::get_if<call::Checkpoint>(&calls[index]);
+        if (reply.outcome == Outcome::ok && made != nullptr && made->purpose.kind == Purpose::Kind::restore)
+          held_locks::restored();
         return true;
       });
   for (std::size_t index = caller.started(); index < calls.size(); ++index) answers[index].outcome = stopped;

@@ -1,0 +1,59 @@
+#include "client/connection/held_locks.h"
+
+#include <map>
+
+#include "client/connection/node_link.h"
+
+namespace fdsm::held_locks {
+namespace {
+
+struct Account {
+  std::mutex mutex;
+  /// One thread may note its lock before the last holder has noted its unlock.
+  std::multimap<std::uint32_t, const NodeLink*> locks;
+};
+
+// Never destroyed, since a handle may be detached while the process exits.
+Account& account() {
+  static auto* const only = new Account;
+  return *only;
+}
+
+[[maybe_unused]] const bool child_has_none = run_in_children([] { new (&account()) Account; });
+
+bool is_lost(const std::pair<const std::uint32_t, const NodeLink*>& lock) { return !lock.second->usable(); }
+
+}  // namespace
+
+void taken(const NodeLink& link, std::uint32_t id) {
+  const std::lock_guard guard{account().mutex};
+  account().locks.emplace(id, &link);
+}
+
+void given_up(std::uint32_t id) {
+  const std::lock_guard guard{account().mutex};
+  const auto [oldest, end] = account().locks.equal_range(id);
+  if (oldest != end) account().locks.erase(oldest);
+}
+
+void detached(const NodeLink& link) {
+  const std::lock_guard guard{account().mutex};
+  std::erase_if(account().locks, [&](const auto& lock) { return lock.second == &link; });
+}
+
+void restored() {
+  const std::lock_guard guard{account().mutex};
+  account().locks.clear();
+}
+
+void told_of_fence() {
+  const std::lock_guard guard{account().mutex};
+  std::erase_if(account().locks, is_lost);
+}
+
+bool any_lost() {
+  const std::lock_guard guard{account().mutex};
+  return std::ranges::any_of(account().locks, is_lost);
+}
+
+}  // namespace fdsm::held_locks
