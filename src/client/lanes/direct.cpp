@@ -118,17 +118,21 @@ bool Direct::wait(call::Wait wait) {
   bool reached = false;
   const auto settled = [&] {
     if (imports(wait.page)) return reached = executor_.reached(wait);
-    const std::optional<std::uint64_t> word = link_.peek(wait.page, wait.offset);
-    reached = word && *word >= wait.value;
+    const std::optional<std::uint64_t> now = link_.peek(wait.page, wait.offset);
+    reached = now && *now >= wait.value;
     return reached || !is_written_here();
   };
-  if (!settled()) {
+  // Interrupts that come sooner than its patience ends would otherwise keep the node out for good.
+  const Word word{wait.page, wait.offset, wait.value};
+  if (!settled() && std::exchange(waited_for_, word) != word) {
     const Duration patience = lanes_->patience(patience_for_a_word);
     std::ignore = pump_until(Caller{link_, {}}.can_spare(patience) ? patience : lane_nap,
                              imports(wait.page) ? nap_for_lanes() : lane_nap, settled);
   }
-  if (reached) leave();
-  return reached;
+  if (!reached) return false;
+  if (waited_for_ == word) waited_for_.reset();
+  leave();
+  return true;
 }
 
 }  // namespace fdsm

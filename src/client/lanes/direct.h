@@ -54,6 +54,8 @@ class Direct {
   [[nodiscard]] bool wait(call::Wait wait);
 
  private:
+  using Word = std::tuple<PageId, std::uint16_t, std::uint64_t>;  ///< With the value that is awaited.
+
   void connect(RankLanes& lanes);
   void give();
   void log(const Roster::Beat& beat);
@@ -71,6 +73,7 @@ class Direct {
   bool given_ = false;
   bool at_barrier_ = false;  ///< One that has timed out is made again.
   std::uint64_t stirs_ = 0;
+  std::optional<Word> waited_for_;  ///< In vain, so its next wait is the node's.
 };
 
 }  // namespace fdsm
