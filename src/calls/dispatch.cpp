@@ -250,6 +250,13 @@ void Processes::tick() {
   for (const auto& [id, pending] : calls_) {
     if (!processes_.at(pending->process).patient) urges_.note_call(pending->call, pending->since);
   }
+  // A holder depends on its lock's shard whatever else it does, and with no call under way.
+  if (urges_.job_may_wait()) {
+    for (const auto& [holder, name] : locks_.ending_before(context_.now)) {
+      if (name.space == LockSpace::program && !processes_.at(holder).patient)
+        urges_.urge(context_.layout.shard_of(context_.layout.lock_page(name)));
+    }
+  }
   urges_.tick();
 }
 

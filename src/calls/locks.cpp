@@ -59,6 +59,9 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
   // Being a writing tenant is what makes this node's death reset the shard, and so free the lock.
   const Tenancy* tenancy = tenancies_.obtain(shard_of(ticket), true);
   if (tenancy == nullptr) return;
+  // Only an answer can end a ticket that has left, so tries at a shard that is out of reach would pile up.
+  if (!ticket.ever_sent && tenancy->expiry <= context_.now && !tenancies_.leased(shard_of(ticket))) return;
+  ticket.ever_sent = true;
   if (!std::exchange(ticket.sent, true)) {
     links_.send(tenancy->view.steward,
                 msg::LockRequest{tenancy->view.generation, ticket.ask, ticket.name, number,
@@ -96,25 +99,35 @@ void Locks::ask_again() {
   for (const Ticket& ticket : std::exchange(put_off_, {})) line_up(ticket);
 }
 
+void Locks::give_up(std::uint64_t number, Ticket& ticket) {
+  ticket.ever_sent ? ask(number, ticket, Ask::cancel) : erase(number);
+}
+
+void Locks::erase(std::uint64_t number) {
+  in_shard_[shard_of(tickets_.at(number))].erase(number);
+  tickets_.erase(number);
+}
+
 bool Locks::cancel(CallId call) {
   std::erase_if(put_off_, [&](const Ticket& ticket) { return ticket.call == call; });
   for (auto& [number, ticket] : tickets_) {
     if (ticket.call != call) continue;
-    const bool sent = ticket.sent;
+    const bool left = ticket.sent || ticket.ask == Ask::release;
     ticket.call.reset();
-    if (ticket.waits()) ask(number, ticket, Ask::cancel);
-    return sent || ticket.ask == Ask::release;
+    if (ticket.waits()) give_up(number, ticket);
+    return left;
   }
   return false;
 }
 
 void Locks::abandon(ProcessId process) {
   std::erase_if(put_off_, [&](const Ticket& ticket) { return ticket.process == process; });
-  for (auto& [number, ticket] : tickets_) {
+  for (auto next = tickets_.begin(); next != tickets_.end();) {
+    auto& [number, ticket] = *next++;
     if (ticket.process != process) continue;
     ticket.call.reset();
-    if (ticket.waits()) ask(number, ticket, Ask::cancel);
     if (ticket.ask == Ask::reclaim) ask(number, ticket, Ask::abandon);
+    if (ticket.waits()) give_up(number, ticket);
   }
 }
 
@@ -196,6 +209,15 @@ bool Locks::in_doubt(ProcessId process, LockSpace space) {
   });
 }
 
+std::vector<std::pair<ProcessId, LockName>> Locks::ending_before(Time time) {
+  std::vector<std::pair<ProcessId, LockName>> ending;
+  for (auto& [number, ticket] : tickets_) {
+    if (ticket.ask == Ask::reclaim && good_until(ticket) < time)
+      ending.emplace_back(ticket.process, ticket.name);
+  }
+  return ending;
+}
+
 std::vector<LockLimit> Locks::limits() {
   std::vector<LockLimit> limits;
   for (auto& [number, ticket] : tickets_) {
@@ -225,8 +247,7 @@ void Locks::on(Peer /*from*/, const msg::LockReply& reply) {
   }
   if (reply.kind == Reply::lost && ticket.ask != Ask::reclaim) return;
   const Ticket ended = ticket;
-  in_shard_[shard_of(ended)].erase(reply.ticket);
-  tickets_.erase(entry);
+  erase(reply.ticket);
   if (reply.kind == Reply::lost) {
     const bool restored =
         ended.name.space == LockSpace::program && tenancy->view.rewind.number > ended.rewind;

@@ -68,6 +68,8 @@ class Locks final : public Occupant {
   [[nodiscard]] Time held_until(ProcessId process);
   /// The process holds a lock of that space which may have been given to another.
   [[nodiscard]] bool in_doubt(ProcessId process, LockSpace space);
+  /// The holders of locks that are sure to be theirs only until before then, with those locks.
+  [[nodiscard]] std::vector<std::pair<ProcessId, LockName>> ending_before(Time time);
   /// Until when each program's lock on this node is sure to be its holder's.
   [[nodiscard]] std::vector<LockLimit> limits();
 
@@ -92,6 +94,7 @@ class Locks final : public Occupant {
     bool sent = false;       ///< In this generation, as is the next.
     bool confirmed = false;  ///< The steward has said that it is the holder.
     bool parked = false;     ///< And that it has only its place.
+    bool ever_sent = false;
     bool after_death = false;
     std::uint32_t rewind = 0;  ///< The shard's last restore when it was granted.
     Time good_until{};
@@ -104,6 +107,9 @@ class Locks final : public Occupant {
   void line_up(const Ticket& wanted);
   [[nodiscard]] bool must_stand_aside(const Ticket& ticket) const;
   void put_off(std::uint64_t number, Ticket& ticket);
+  /// A waiter leaves its line. If no steward has heard of it, the ticket is gone at once.
+  void give_up(std::uint64_t number, Ticket& ticket);
+  void erase(std::uint64_t number);
   void unpark(std::uint64_t number, Ticket& ticket);
   void ask(std::uint64_t number, Ticket& ticket, Ask ask);
   void advance(std::uint64_t number, Ticket& ticket);

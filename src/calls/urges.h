@@ -19,16 +19,17 @@ class Urges {
   void note_fault(ProcessId process, PageId page);
   /// Before each tick, for each unanswered call of such a process.
   void note_call(const Call& call, Time since);
+  [[nodiscard]] bool job_may_wait() const;
+  /// Its keepers hear of it at a coming tick.
+  void urge(ShardId shard);
   void tick();
 
  private:
   using Fault = std::pair<PageId, ProcessId>;
 
-  [[nodiscard]] bool job_may_wait() const;
   /// Null once it has been served.
   [[nodiscard]] const Demand* demand_of(const Fault& fault);
   void follow_faults();
-  void urge(ShardId shard);
   void urge_all();
 
   Context& context_;

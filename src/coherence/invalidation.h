@@ -29,7 +29,7 @@ class Invalidation {
   /// As a reader: passes the invalidation on to any others, and returns this node's own part of it.
   [[nodiscard]] Notice accept(Peer from, const msg::Invalidate& invalidate);
   /// This node's copy is gone, or will be before anything is sent.
-  void acknowledge(Subject subject, const Notice& notice);
+  void acknowledge(const Notice& notice);
 
   void tick();
   void forfeit(ShardId shard);
@@ -49,6 +49,7 @@ class Invalidation {
   void send(const Page& page, const Tenancy& tenancy, const Round& round, const Reader& to,
             std::vector<Reader> others);
   void delegate(const Page& page, const Tenancy& tenancy, Round& round);
+  void repeat(const Page& page, const Tenancy& tenancy, Round& round);
   [[nodiscard]] bool evicted(ShardId shard, const Tenant& tenant) const;
   void evict_silent(Page& page, const Tenancy& tenancy);
   template <class Gone>

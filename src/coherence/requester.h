@@ -35,6 +35,9 @@ class Requester {
   void answer_others(Page& page, const Tenancy& tenancy);
   void advance(Page& page, const Tenancy& tenancy);
   /// Repeats reads that are late, in case the reader that was to relay them has gone.
+  void refuse(const msg::Relay& relay);
+  /// Answers all that it has put off. The page must be unmapped before anything is sent.
+  void forfeit(Page& page);
   void tick();
   /// How long after a beat the copies that it sets off may take.
   [[nodiscard]] Duration push_patience() const;

@@ -75,6 +75,53 @@ TEST_F(Lists, AnEvictedReaderDoesNotGetItsCopiesBackWithTheList) {
   EXPECT_EQ(story.load(program), 2U);
 }
 
+/// One keeper evicts a reader that has put off an invalidation, and its next list ends that reader's tenancy.
+TEST(PutOffInvalidations, AreAnsweredWhenTheirTenancyEndsWithoutAReset) {
+  Story story{Settings{
+      .block_pages = 16, .founders = 9, .registered_reads = 0, .tuning = {.hold = 20 * Story::lease}}};
+  const NodeId reader = story.bystanders()[0], writer = story.bystanders()[1];
+  const NodeId keeper = story.keepers()[story.keepers()[0] == story.view().steward.node ? 1 : 0];
+  ASSERT_TRUE(story.write(writer, 1));
+  Process& program = story.map(reader);
+  ASSERT_EQ(story.load(program), 1U);
+  story.lose([&](NodeId from, NodeId to, const Batch&) { return from == reader && to == keeper; });
+  const auto write = story.begin(story.attach(writer).write(Story::word, 2));
+  ASSERT_EQ(story.outcome(write, Story::lease * 5 / 2), std::nullopt);
+
+  bool floor_raised = false;
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    for (const Message& message : batch.casual) {
+      const auto* listing = std::get_if<msg::Listing>(&message);
+      if (to == reader && listing != nullptr && listing->floor > 0) floor_raised = true;
+    }
+    return false;
+  });
+  ASSERT_TRUE(story.wait_until([&] { return floor_raised; }, 2 * Story::lease));
+  EXPECT_EQ(story.outcome(write, 20ms), Outcome::ok);
+  story.lose_nothing();
+  EXPECT_EQ(story.load(program), 2U);
+}
+
+TEST(PutOffInvalidations, AnOwnerAsksAgainIfALiveReaderGivesNoAnswer) {
+  Story story{9};
+  const NodeId reader = story.bystanders()[0], writer = story.bystanders()[1];
+  Process& program = story.map(reader);
+  ASSERT_EQ(story.load(program), 0U);
+  // The channel loses nothing, so the first answer is replaced by a message that means nothing.
+  bool swallowed = false;
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    if (from != reader || !carries<msg::Invalidated>(batch) || std::exchange(swallowed, true)) return false;
+    Batch without = batch;
+    std::ranges::fill(without.numbered, msg::Next{});
+    story.host(to).input().receive(without);
+    return true;
+  });
+  EXPECT_TRUE(story.write(writer, 2));
+  story.lose_nothing();
+  EXPECT_TRUE(swallowed);
+  EXPECT_EQ(story.load(program), 2U);
+}
+
 TEST_F(Lists, AListEndsWithItsKeeper) {
   story.lose(
       [&](NodeId, NodeId to, const Batch& batch) { return to == reader && carries<msg::Listing>(batch); });

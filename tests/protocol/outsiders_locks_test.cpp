@@ -18,5 +18,20 @@ TEST(OutsidersLocks, AnOutsiderGetsALockWhileARankHasYetToCallTheRestore) {
   EXPECT_EQ(story.outcome(first), Outcome::ok);
 }
 
+TEST(OutsidersLocks, TriesAtAShardOutOfReachLeaveNothingBehind) {
+  Story story{9};
+  const NodeId node = story.bystanders()[0];
+  Process& tool = story.attach(node);
+  constexpr call::Lock lock{{LockSpace::program, 7}};
+  ASSERT_EQ(story.outcome(tool.call(lock)), Outcome::ok);
+  ASSERT_EQ(story.outcome(tool.call(call::Unlock{lock.name})), Outcome::ok);
+  story.fabric().isolate({node});
+  story.wait(Story::lease);
+  for (int tries = 0; tries < 100; ++tries) ASSERT_NE(story.outcome(tool.call(lock, 1ms)), Outcome::ok);
+  EXPECT_EQ(story.host(node).engine().describe().find("lock 7"), std::string::npos);
+  story.fabric().heal();
+  EXPECT_EQ(story.outcome(tool.call(lock), 2 * Story::bound), Outcome::ok);
+}
+
 }  // namespace
 }  // namespace fdsm::sim

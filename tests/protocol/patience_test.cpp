@@ -140,6 +140,28 @@ TEST_F(Patience, AndAnOutsiderThatPollsWithShortTimeouts) {
     ASSERT_LT(story.now(), limit);
 }
 
+TEST_F(Patience, AndOneThatOnlyHoldsALockWhoseShardIsRecalled) {
+  constexpr call::Lock ranks_lock{{LockSpace::program, 1}};
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(ranks_lock)), Outcome::ok);
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Unlock{ranks_lock.name})), Outcome::ok);
+  Process& tool = story.map(story.outside());
+  ASSERT_EQ(story.outcome(tool.call(ranks_lock)), Outcome::ok);
+  ASSERT_EQ(story.load(tool), 7U);
+  story.wait(30s);
+  fall_silent();
+  const Layout& layout = story.cluster().layout();
+  const ShardId shard = layout.shard_of(layout.lock_page(ranks_lock.name));
+  const View view = story.cluster().witness().view(shard);
+  Process& passer = story.attach(story.bystanders()[2]);
+  story.begin(passer.call(ranks_lock));
+  story.wait(lease / 10);
+  passer.machine().crash();
+  EXPECT_TRUE(
+      story.wait_until([&] { return story.cluster().witness().view(shard).generation > view.generation; },
+                       2 * lease + Story::bound));
+  EXPECT_FALSE(tool.fenced());
+}
+
 TEST_F(Patience, ALaunchersRequestsWaitWithTheJob) {
   Process& launcher = story.attach(story.outside());
   ASSERT_EQ(story.outcome(launcher.call(call::Patience{true})), Outcome::ok);

@@ -104,6 +104,20 @@ TEST_F(Pulls, BytesThatWereTakenBackDoNotOutlastAReset) {
   EXPECT_EQ(story.read(reader().machine().id(), 20s), 12);
 }
 
+TEST_F(Pulls, ARestoreUndoesAStoreWhoseSaveWasWaitingForALostReader) {
+  ASSERT_TRUE(story.all_call(ranks, checkpoint(1)));
+  learn();
+  store_and_push(20);
+  const std::vector<NodeId> nodes = story.bystanders();
+  story.host(reader().machine().id()).crash();
+  story.begin(third().write({Story::word.page, 1}, 21));
+  story.wait(20ms);
+  for (Process* rank : {&writer(), &third()}) rank->kill();
+  ranks = story.start_job({nodes[0], nodes[3], nodes[2]});
+  ASSERT_EQ(story.all_call(ranks, restore(), 20s), 1U);
+  EXPECT_EQ(story.load(writer()), 12);
+}
+
 TEST_F(Pulls, ASyncCoversWhatWasPushedBetweenACutAndItsCommit) {
   story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Save>(batch); });
   ASSERT_TRUE(story.all_call(ranks, start_checkpoint(1)));

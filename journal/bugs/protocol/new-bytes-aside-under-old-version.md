@@ -8,6 +8,6 @@
 
 **Fix.** A page is not set aside until its save has ended.
 
-**Test.** That seed, replayed by hand. No story covers it.
+**Test.** `Pulls.ARestoreUndoesAStoreWhoseSaveWasWaitingForALostReader`, which the planted bug `aside-while-saving` fails. The restore must come in the reset that ends the round: an earlier one drops what was set aside.
 
 **Cost.** Such a page is loaded again, from a snapshot or the keepers.
