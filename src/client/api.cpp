@@ -162,9 +162,9 @@ int fdsm_lock(fdsm_t* dsm, uint32_t id) {
 }
 
 int fdsm_unlock(fdsm_t* dsm, uint32_t id) {
-  return with_attachment(dsm, [&](Attachment& self) {
+  return without_exceptions([&] {
     const int code = confirm(dsm, call::Unlock{{LockSpace::program, id}});
-    if (code == FDSM_OK || code == FDSM_UNKNOWN || !self.link->usable()) held_locks::given_up(id);
+    if (code == FDSM_OK || code == FDSM_UNKNOWN) held_locks::given_up(id);
     return code;
   });
 }

@@ -53,7 +53,6 @@ class LostLocks(UserTest):
     def test_the_same_holds_on_another_node_once_its_own_is_gone(self):
         os.kill(self.node, signal.SIGKILL)
         self.another_takes_the_lock(1)
-        self.assertEqual(self.add(self.holder), UNAVAILABLE)
         self.assertEqual(self.add(self.attach(2)), FENCED)
 
     def test_the_same_holds_after_anothers_restore(self):

@@ -359,10 +359,8 @@ Outcome Caller::explain(Outcome outcome, Kind kind, std::string_view from_node) 
     return outcome;
   }
   if ((outcome == Outcome::fenced || link_.lost_) && link_.must_end_on_loss()) link_.end();
-  if (outcome == Outcome::fenced) {
-    family::settle(link_.channel(), link_.channel().lost);
-    held_locks::told_of_fence();
-  }
+  if (outcome == Outcome::fenced) family::settle(link_.channel(), link_.channel().lost);
+  if (outcome == Outcome::fenced || link_.lost_) held_locks::told_of_loss();
   if (outcome == Outcome::holder_died) {
     fail(outcome, "the lock's last holder died inside it");
   } else if (!from_node.empty()) {

@@ -46,7 +46,7 @@ void restored() {
   account().locks.clear();
 }
 
-void told_of_fence() {
+void told_of_loss() {
   const std::lock_guard guard{account().mutex};
   std::erase_if(account().locks, is_lost);
 }

@@ -18,8 +18,8 @@ void given_up(std::uint32_t id);
 void detached(const NodeLink& link);
 /// Its own restore has freed them all.
 void restored();
-/// A call has given it FDSM_FENCED.
-void told_of_fence();
+/// A call has given it FDSM_FENCED, or said that the node is gone.
+void told_of_loss();
 /// Some were taken through a link that is fenced, or has lost its node.
 [[nodiscard]] bool any_lost();
 
