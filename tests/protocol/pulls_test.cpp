@@ -112,8 +112,9 @@ TEST_F(Pulls, ARestoreUndoesAStoreWhoseSaveWasWaitingForALostReader) {
   story.host(reader().machine().id()).crash();
   story.begin(third().write({Story::word.page, 1}, 21));
   story.wait(20ms);
-  for (Process* rank : {&writer(), &third()}) rank->kill();
-  ranks = story.start_job({nodes[0], nodes[3], nodes[2]});
+  writer().kill();
+  story.host(nodes[2]).crash();
+  ranks = story.start_job({nodes[0], nodes[3]});
   ASSERT_EQ(story.all_call(ranks, restore(), 20s), 1U);
   EXPECT_EQ(story.load(writer()), 12);
 }
