@@ -56,7 +56,9 @@ Checked<void> check_unreserved(std::string_view name) {
   if (name.starts_with(reserve_stem))
     return refuse(label_of(name) + " has a name that fdsm keeps for fdsm_protect");
   const std::string_view stem = name.substr(0, name.find_last_not_of("0123456789") + 1);
-  if (stem == name || (stem != spare_stem && !stem.ends_with(annex_stem))) return {};
+  if (stem == name || (stem != spare_stem && !stem.ends_with(annex_stem) &&
+                       !(stem.starts_with(edge_stem) && stem.ends_with('.'))))
+    return {};
   return refuse(label_of(name) + " has a name that fdsm keeps for the tiles of other arrays");
 }
 

@@ -66,7 +66,10 @@ struct Reach {
   }
 };
 
-/// Refuses the names of annexes and spares, whose bytes an opening would overwrite.
+/// See Boundaries.
+inline constexpr std::string_view edge_stem = "#edge";
+
+/// Refuses the names of annexes, spares and edges, whose bytes an opening would overwrite.
 [[nodiscard]] Checked<void> check_unreserved(std::string_view name);
 
 /// A named array with its annexes, of which a plain one has none.

@@ -182,6 +182,8 @@ class Loader {
     FDSM_TRY(check_copy(*copied));
     FDSM_TRY(dump::fill_with_zeros(cluster, plan_.erase, std::ref(progress)));
     FDSM_TRY(name_arrays());
+    // A new array may have found the annex of an opening that was cut short.
+    FDSM_TRY(untile(now_, session_));
     FDSM_TRY(in_words(arrays::Stamp::note_load(cluster)));
     const std::uint64_t step = options_.step.value_or(plan_.step.value_or(0));
     FDSM_TRY(checkpoint(step));

@@ -49,7 +49,7 @@ class Copy(Mapping[str, NDArray[Any]]):
         self._arrays = {
             unquote(entry["name"], errors="surrogateescape"): entry
             for entry in json.loads(text)
-            if not re.fullmatch(r"(#spare|.*#tiles)\d+", entry["name"])
+            if not re.fullmatch(r"(#spare|.*#tiles|#edge.*\.)\d+", entry["name"])
         }
 
     def __iter__(self) -> Iterator[str]:

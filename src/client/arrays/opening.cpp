@@ -1,6 +1,6 @@
 #include "client/arrays/opening.h"
 
-#include "arrays/cells.h"
+#include "arrays/boundaries.h"
 #include "arrays/connected.h"
 #include "client/arrays/creation.h"
 #include "client/attachment.h"
@@ -151,9 +151,23 @@ Checked<Opening::Plan> Opening::make_plan(bool repeated) {
     if (is_new && !premises->made_tiled())
       return arrays::refuse(arrays::label_of(wanted_.name) + " was created meanwhile; open it again");
     if (is_new) plan->way = Way::blank;
+    if (plan->way > Way::blank) ARRAYS_TRY(keep_boundaries(*premises, plan->before));
   }
   if (!self_.place->in_job) ARRAYS_TRY(self_.tiles.viewers().join(*self_.link, *premises, outlast));
   return plan;
+}
+
+Checked<void> Opening::keep_boundaries(const Premises& premises, const Heading& before) const {
+  const auto all = arrays::directory_behind(*self_.link).list();
+  ARRAYS_TRY(all);
+  return arrays::Boundaries{reach_, premises, *all}.keep(
+      before, heading_.cut, [&](const arrays::Array& edge) {
+        return create_between_loads(*self_.link, self_.place->in_job, [&](arrays::Directory& directory) {
+          return directory.create(edge, self_.size())
+              .and_then([&](const auto&) { return directory.list(); })
+              .and_then([&](const auto& now) { return Premises::find(edge.name, now); });
+        });
+      });
 }
 
 // A lock that is free must be had even if the call's time is up, or a short timeout would never open a tile.
@@ -289,6 +303,9 @@ Checked<void> Opening::carry_out(const Plan& plan, const Premises& premises) {
   arrays::Cells before{reach_, premises, plan.before};
   before.keep_within(lasting);
   std::vector<std::byte> cells(bytes);
+  ARRAYS_TRY(arrays::directory_behind(*self_.link).list().and_then([&](const auto& all) {
+    return arrays::Boundaries{reach_, premises, all}.get(heading_.cut, frame, cells.data());
+  }));
   ARRAYS_TRY(before.get(frame, cells.data()));
   if (plan.way == Way::by_spare) {
     const Heading staged{Heading::State::staged, berth_.frame_bytes(), heading_.cut, plan.staged_at};

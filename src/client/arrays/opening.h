@@ -50,6 +50,8 @@ class Opening {
   /// A restore or a load has come since the plan was made, and has stopped its writes.
   [[nodiscard]] bool overtaken();
   [[nodiscard]] arrays::Checked<Plan> make_plan(bool repeated);
+  [[nodiscard]] arrays::Checked<void> keep_boundaries(const arrays::Premises& premises,
+                                                      const arrays::Heading& before) const;
   /// Runs `wait` again within the call's limits, if it has not ended after a moment.
   [[nodiscard]] arrays::Checked<void> wait_for_others(
       const std::function<arrays::Checked<void>()>& wait) const;
