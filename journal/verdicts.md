@@ -1,6 +1,6 @@
 # Success needs a record from every process
 
-Status: current. It replaces rank-blamed-for-lost-node.md, and the reading of logs in down-cannot-attach.md.
+Status: current, but for workers: see [workers-end-unseen.md](bugs/launching/workers-end-unseen.md). It replaces rank-blamed-for-lost-node.md, and the reading of logs in down-cannot-attach.md.
 
 ## The problem
 

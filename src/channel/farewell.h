@@ -15,7 +15,7 @@ namespace fdsm {
 struct Farewell {
   enum class Role : std::uint8_t {
     principal,  ///< Once it has begun to work, its rank ends well only if it does.
-    worker,     ///< Its parent judges its status, and may end it.
+    worker,     ///< The same, but its rank may end it or leave it behind.
     child,  ///< Forked from an attached process. A worker until its first collective call, then a principal.
     /// It has only loaded the library, and counts if no process of its rank ever attaches. It has a channel
     /// for this alone, and hangs up at once.
@@ -32,6 +32,8 @@ struct Farewell {
   std::atomic<std::uint32_t> handles;
   std::atomic<bool> exited;
   std::atomic<int> status;
+  std::atomic<bool> left;       ///< On purpose but with no status, as by `exec`.
+  std::atomic<bool> dismissed;  ///< It has seen that the signal which ends it came from its own rank.
   struct Victim {
     int pid;  ///< Negated for a group.
     int signal;

@@ -2,10 +2,10 @@
 
 #include <unistd.h>
 
-#include <cerrno>
 #include <cstdlib>
 
 #include "client/connection/caller.h"
+#include "client/dismissal.h"
 #include "client/guard/thread_timers.h"
 #include "client/guard/vouching.h"
 #include "client/interpose/interposed.h"
@@ -26,8 +26,6 @@ struct Kept {
 constinit const Kept* kept = nullptr;
 constinit std::uint32_t handles = 0;  ///< A child of fork begins with its parent's count.
 
-Farewell* own_farewell() { return owner == ::getpid() ? own.load() : nullptr; }
-
 void note_exit(int status) {
   if (status == 0) vouching::vouch(vouching::Occasion::end);
   Farewell* farewell = own_farewell();
@@ -38,10 +36,12 @@ void note_exit(int status) {
 
 // Registered as the library is loaded, so that it runs after the program's own exit handlers.
 [[maybe_unused]] const int hears_exit = ::on_exit([](int status, void*) { note_exit(status); }, nullptr);
+[[maybe_unused]] const int hears_quick_exit = std::at_quick_exit([] {
+  if (Farewell* farewell = own_farewell()) farewell->left = true;
+});
 
 Next<void(int)> next_exit{"_exit"};
-Next<int(pid_t, int)> next_kill{"kill"};
-[[maybe_unused]] const bool found_early = look_up_early(next_exit, next_kill);
+[[maybe_unused]] const bool found_early = look_up_early(next_exit);
 
 int number_in(const char* variable) {
   const char* text = std::getenv(variable);
@@ -72,6 +72,8 @@ void take_up(Farewell& farewell, Farewell::Role role, const job::Ticket& ticket)
 
 }  // namespace
 
+Farewell* own_farewell() { return owner == ::getpid() ? own.load() : nullptr; }
+
 RankHandle::RankHandle(NodeLink& link, const job::Ticket& ticket) : link_(link) {
   step_in_front_of_exits();
   bool first = false;
@@ -85,6 +87,7 @@ RankHandle::RankHandle(NodeLink& link, const job::Ticket& ticket) : link_(link) 
     }
     own.load()->handles = ++handles;
   });
+  if (first && own.load()->role == Farewell::Role::worker) listen_for_dismissal();
   // It fails only if the node is lost or has fenced the process, which ends a rank.
   if (first) Caller{link, {}}.one([](Channel::Payload&) { return Request{.kind = Request::Kind::watch}; });
 }
@@ -103,18 +106,6 @@ void _exit(int status) {
 }
 
 void _Exit(int status) noexcept { _exit(status); }
-
-int kill(pid_t victim, int signal) noexcept {
-  const bool ends = signal == SIGKILL || signal == SIGTERM || signal == SIGINT;
-  if (Farewell* farewell = ends ? own_farewell() : nullptr) farewell->note_victim({victim, signal});
-  return next_kill(victim, signal);
-}
-
-int killpg(pid_t group, int signal) noexcept {
-  if (group >= 0) return kill(-group, signal);
-  errno = EINVAL;
-  return -1;
-}
 
 }  // extern "C"
 // NOLINTEND(*-reserved-identifier,*-identifier-naming,cert-dcl*,readability-inconsistent-declaration-parameter-name)

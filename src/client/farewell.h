@@ -6,6 +6,9 @@
 
 namespace fdsm {
 
+/// Null in a process that is no part of a rank. Safe in signal handlers.
+[[nodiscard]] Farewell* own_farewell();
+
 /// One for each handle whose link has joined a job. Destroying the last says that the process has detached.
 class RankHandle {
  public:

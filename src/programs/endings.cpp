@@ -6,14 +6,16 @@ namespace {
 
 using Role = Farewell::Role;
 
-/// Empty if it has ended well. `seen` is what the kernel tells, which is never taken for good news.
-std::optional<BadEnd> bad_end_of(int pid, const Farewell& farewell, std::optional<Exit> seen) {
+/// Empty if it has ended well. `seen` is what the kernel tells, which before Linux 6.15 is mostly nothing.
+std::optional<BadEnd> bad_end_of(int pid, const Farewell& farewell, std::optional<Exit> seen,
+                                 bool must_detach) {
   if (seen && seen->status() != 0) return BadEnd{pid, seen};
   if (farewell.exited) {
     if (farewell.status == 0) return std::nullopt;
     return BadEnd{pid, Exit{.code = farewell.status}};
   }
-  return farewell.handles == 0 ? std::nullopt : std::optional{BadEnd{pid}};
+  const bool on_purpose = farewell.left || seen;
+  return on_purpose && !(must_detach && farewell.handles != 0) ? std::nullopt : std::optional{BadEnd{pid}};
 }
 
 /// By the kernel, or from outside. Other signals are how programs end their workers.
@@ -58,7 +60,7 @@ void Endings::watch(const Program& program) {
   if (!ranks_.contains(number)) {
     Rank& rank = ranks_.emplace(number, Rank{ProcessHandle{farewell.rank_pid}}).first->second;
     (void)poller_.watch(rank.launchers_child.fd(), EPOLLIN, [this, &rank](std::uint32_t) {
-      rank.has_exited = rank.winds_up = true;
+      rank.has_exited = true;
       poller_.forget(rank.launchers_child.fd());
     });
   }
@@ -67,9 +69,10 @@ void Endings::watch(const Program& program) {
                 .farewell = &farewell,
                 .role = role,
                 .is_launchers_child = pid != 0 && pid == farewell.rank_pid,
-                .has_worked = has_worked};
+                .has_worked = has_worked,
+                .had_principal = has_principal(number)};
   Rank& rank = ranks_.at(number);
-  if (role == Role::principal) rank.winds_up = false;
+  if (role == Role::principal && !rank.bad_end) rank.bad_end = rank.left_behind;
   if (role != Role::starter && !std::exchange(rank.attached, true)) rank.doubt.reset();
   // One that cannot be watched is judged when the launcher asks.
   (void)poller_.watch(fresh.process.fd(), EPOLLIN, [this, id = program.id](std::uint32_t) { on_death(id); });
@@ -132,17 +135,19 @@ bool Endings::answers_for_rank(const Watched& one) const {
   return (one.role == Role::principal || !ranks_.at(one.rank).attached);
 }
 
-std::optional<BadEnd> Endings::judge(const Watched& dead) const {
-  const Farewell& farewell = *dead.farewell;
-  const std::optional<Exit> seen = dead.process.exit();
-  if (answers_for_rank(dead)) return bad_end_of(dead.process.pid(), farewell, seen);
-  if (!Farewell::serves_parent(dead.role) || dead.is_launchers_child) return std::nullopt;
+bool Endings::has_principal(std::uint32_t rank) const {
+  return std::ranges::any_of(watched_, [&](const auto& entry) {
+    const Watched& one = entry.second;
+    return one.rank == rank && one.role == Role::principal && !one.farewell->exited;
+  });
+}
 
-  // Only a job that restores can make good what a worker has left half done. In another, its parent must.
-  if (!seen || !is_struck(*seen) || dead.dismissed || !dead.has_worked || farewell.handles == 0 ||
-      ranks_.at(dead.rank).winds_up || !engine_->era().closed_to_outsiders())
-    return std::nullopt;
-  return BadEnd{dead.process.pid(), seen};
+std::optional<BadEnd> Endings::judge(const Watched& dead) const {
+  const bool answers = answers_for_rank(dead);
+  const bool counts_as_worker =
+      Farewell::serves_parent(dead.role) && dead.has_worked && !dead.dismissed && !dead.is_launchers_child;
+  if (!answers && !counts_as_worker) return std::nullopt;
+  return bad_end_of(dead.process.pid(), *dead.farewell, dead.process.exit(), answers);
 }
 
 void Endings::on_death(ProcessId id) {
@@ -155,23 +160,22 @@ void Endings::on_death(ProcessId id) {
   if (const std::optional<Exit> seen = dead.process.exit();
       seen && is_struck(*seen) && !dead.was_sent_kill && !dead.outlasts_work && !rank.has_exited)
     dead.dismissed = false;
-  std::optional<BadEnd>& first = dead.has_worked ? rank.bad_end : rank.doubt;
+  dead.dismissed |= dead.farewell->dismissed;
+  const bool left_behind =
+      Farewell::serves_parent(role) && (rank.has_exited || (dead.had_principal && !has_principal(number)));
+  std::optional<BadEnd>& first = left_behind ? rank.left_behind : dead.has_worked ? rank.bad_end : rank.doubt;
   if (const std::optional<BadEnd> end = first ? std::nullopt : judge(dead)) {
     first = end;
     first->outlived_rank = rank.has_exited;
     // The other ranks would wait for as long as its wrapper goes on.
-    if (end->is_loss() && dead.has_worked && !rank.has_exited) end_attempt(rank);
+    if (end->is_loss() && dead.has_worked && !left_behind && !rank.has_exited) end_attempt(rank);
   }
-  if (role == Role::principal && dead.has_worked && !bad_end_of(0, *dead.farewell, dead.process.exit())) {
+  if (role == Role::principal && dead.has_worked &&
+      !bad_end_of(0, *dead.farewell, dead.process.exit(), true)) {
     rank.doubt.reset();
     for (auto& [other, one] : watched_) one.outlasts_work |= one.rank == number;
   }
   forget(id);
-  if (role == Role::principal) {
-    rank.winds_up = std::ranges::none_of(watched_, [&](const auto& entry) {
-      return entry.second.rank == number && entry.second.role == Role::principal;
-    });
-  }
 }
 
 void Endings::before_meeting(Program& program, const Purpose& purpose) {
@@ -203,7 +207,8 @@ RankReport Endings::report(std::uint32_t attempt, std::uint32_t number) {
   note_dismissals(number);
   for (const auto& [id, other] : watched_) {
     if (report.bad_end || other.rank != number || !answers_for_rank(other)) continue;
-    report.bad_end = bad_end_of(other.process.pid(), *other.farewell, std::nullopt);
+    if (other.farewell->handles == 0 && !other.farewell->exited) continue;
+    report.bad_end = bad_end_of(other.process.pid(), *other.farewell, std::nullopt, true);
     if (report.bad_end) report.bad_end->outlived_rank = !report.bad_end->exit;
   }
   return report;

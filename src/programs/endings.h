@@ -40,6 +40,7 @@ class Endings {
     Farewell::Role role{};
     bool is_launchers_child = false;  ///< Then the launcher judges its status.
     bool has_worked = false;
+    bool had_principal = false;  ///< Its rank did, when it attached.
     int group = 0;               ///< When it began to work.
     bool dismissed = false;      ///< Another process of its rank has ended it on purpose.
     bool was_sent_kill = false;  ///< It may outlive any other signal.
@@ -49,11 +50,12 @@ class Endings {
     ProcessHandle launchers_child;
     bool attached = false;
     bool has_exited = false;
-    bool winds_up = false;  ///< Its last principal has gone, and its workers' deaths no longer count.
     bool ended_attempt = false;
     std::optional<BadEnd> bad_end{};
     /// Of a process that had yet to work. It may have been the rank's program, unless another does the work.
     std::optional<BadEnd> doubt{};
+    /// Of a worker that had outlived the rank's programs. It counts if another attaches.
+    std::optional<BadEnd> left_behind{};
   };
 
   /// Null for a process that is not watched, or whose pid this node cannot see.
@@ -62,6 +64,7 @@ class Endings {
   /// Also before a process is watched, since it may have the pid of an earlier victim.
   void note_dismissals(std::uint32_t rank);
   void on_death(ProcessId id);
+  [[nodiscard]] bool has_principal(std::uint32_t rank) const;
   [[nodiscard]] bool answers_for_rank(const Watched& one) const;
   [[nodiscard]] std::optional<BadEnd> judge(const Watched& dead) const;
   [[nodiscard]] bool attempt_stands() const { return engine_->era().ended < attempt_; }

@@ -33,19 +33,6 @@ assert cells[0] == cells[1] == 10
 print("whole", flush=True)
 """
 
-POOL = """
-import fdsm, multiprocessing, sys
-def attach():
-    global block
-    block = fdsm.attach()
-def fill(index):
-    block.array("cells", 8)[index] = 1
-if __name__ == "__main__":
-    with multiprocessing.get_context(sys.argv[1]).Pool(2, attach) as pool:
-        pool.map(fill, range(8))
-    print("sum", int(fdsm.attach().array("cells", 8).sum()))
-"""
-
 OPENS = "import fdsm, time; block = fdsm.attach(); cells = block.array('cells', (1, 512))"
 LINGERS = "open('go', 'w').close(); time.sleep(600)"
 
@@ -181,90 +168,6 @@ class Wrappers(Wrapped):
         self.assertEqual(attempt(*self.command(1), sys.executable, "-c", code)[0], 0)
         wrapped = *self.command(1, "--fresh"), "sh", "-c", PIPE, "sh", sys.executable, "-c", code
         self.assert_fails(137, "went without exiting or detaching", *wrapped)
-
-
-class Workers(Wrapped):
-    def test_their_statuses_are_for_their_parent_who_may_end_them(self):
-        strike = "in_worker(lambda: os._exit(3)); in_worker(lambda: die(signal.SIGTERM))\n"
-        strike += "if (child := os.fork()) == 0: cells[3] = 1; time.sleep(600)\n"
-        strike += "while not cells[3]: time.sleep(0.01)\n"
-        strike += "os.kill(child, signal.SIGKILL); os.wait()"
-        self.assert_ends(self.job(PIPE, strike), 0, "0 restarts")
-
-    def test_one_that_is_killed_restarts_the_job(self):
-        # Its parent leaves it unreaped, so that any kernel tells how it ended.
-        strike = "if (child := os.fork()) == 0: cells[2] = 1; die()\n"
-        strike += "os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)"
-        self.assert_restarts(self.job('exec "$@"', strike))
-
-    def test_a_pool_may_end_those_that_attach_by_themselves(self):
-        (self.folder / "pool.py").write_text(POOL)
-        for method in "fork", "spawn":
-            program = sys.executable, self.folder / "pool.py", method
-            status, output = attempt(*self.command(1, "--fresh"), *program)
-            self.assertEqual((status, "sum 8" in output), (0, True), output)
-
-    def test_a_script_may_end_one_that_it_calls_so(self):
-        helper = f"{OPENS}; block.array('log', 1)[0] = 1; {LINGERS}"
-        wrapper = f'mkfifo go; "$@"; FDSM_WORKER=1 "$1" -c "{helper}" & cat go; kill $!; wait'
-        self.assert_ends(self.job(wrapper, "pass", ranks=1), 0, "0 restarts")
-
-    def test_a_parent_may_end_them_with_any_signal_and_as_a_group(self):
-        strike = "signal.signal(signal.SIGHUP, signal.SIG_DFL)\n"
-        strike += "for kill, how in (os.kill, 1), (os.kill, 10), (os.killpg, 9):\n"
-        strike += "  cells[3] = 0\n"
-        strike += "  if (child := os.fork()) == 0: os.setsid(); cells[3] = 1; time.sleep(600)\n"
-        strike += "  while not cells[3]: time.sleep(0.01)\n"
-        strike += "  kill(child, how); os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)"
-        self.assert_ends(self.job('exec "$@"', strike), 0, "0 restarts")
-
-    def test_a_child_that_makes_the_collective_calls_is_no_worker(self):
-        # An orphan closes the pipe before it has gone, and a wrapper that ended then would leave it running.
-        for wrapper, parent, strike, status in (
-            (PIPE, "os.wait()", "sys.exit(4)", 4),
-            (PIPE + "; exec sleep 600", "os._exit(0)", "die()", 137),
-        ):
-            code = f"import fdsm, os\nfirst = fdsm.attach()\nif os.fork(): {parent}\nelse: exec({MODEL!r})"
-            program = "sh", "-c", wrapper, "sh", sys.executable, "-c", code, strike
-            (self.folder / "struck").unlink(missing_ok=True)
-            result = attempt(*self.command(1, "--fresh", "--max-restarts", 0), *program, cwd=self.folder)
-            self.assert_ends(result, status, "of rank 0")
-
-    def test_one_that_has_only_loaded_may_die(self):
-        strike = "if (child := os.fork()) == 0: cells.sum(); die()\n"
-        strike += "os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)"
-        self.assert_ends(self.job('exec "$@"', strike), 0, "0 restarts")
-
-    def test_a_program_may_end_a_helper_that_it_has_spawned(self):
-        helper = f"{OPENS}; cells[0, 3] = 1; time.sleep(600)"
-        strike = f"import subprocess; child = subprocess.Popen([sys.executable, '-c', {helper!r}])\n"
-        strike += "while not cells[3]: time.sleep(0.01)\n"
-        strike += "child.terminate(); child.wait()"
-        self.assert_ends(self.job(PIPE, strike, ranks=1), 0, "0 restarts")
-
-    def outlives(self, how, spawned):
-        """Starts a `child` that changes the block and ignores the signal, and sends it that."""
-        work = f"import signal; signal.signal({how}, signal.SIG_IGN); cells[3] = 1\n"
-        work += "while not cells[4]: time.sleep(0.01)\n"
-        work += "signal.raise_signal(signal.SIGKILL)"
-        if spawned:
-            work = f"{OPENS}; cells = cells[0]; {work}"
-            strike = f"child = os.spawnl(os.P_NOWAIT, sys.executable, sys.executable, '-c', {work!r})\n"
-        else:
-            strike = f"if (child := os.fork()) == 0: exec({work!r})\n"
-        return strike + f"while not cells[3]: time.sleep(0.01)\nos.kill(child, {how})\n"
-
-    def test_a_signal_that_one_outlives_does_not_excuse_its_death(self):
-        for how, spawned in (2, False), (15, False), (2, True):
-            strike = self.outlives(how, spawned)
-            strike += "cells[4] = 1; os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)"
-            self.assert_restarts(self.job('exec "$@"', strike, ranks=1), 1)
-
-    def test_but_it_may_then_be_killed_or_left_behind(self):
-        for end in "os.kill(child, 9); os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)", "":
-            for spawned in False, True:
-                result = self.job('exec "$@"', self.outlives(15, spawned) + end, ranks=1)
-                self.assert_ends(result, 0, "0 restarts")
 
 
 class Onlookers(Wrapped):

@@ -27,9 +27,9 @@ Number number_in(std::string_view text, int base) {
 class ThreadFile {
  public:
   // NOLINTNEXTLINE(*-member-init): filled next.
-  ThreadFile(int name, const char* file) {
+  ThreadFile(int name, const char* file, const char* folder = "/proc/self/task") {
     std::ignore = name == 0 ? std::snprintf(room_.data(), room_.size(), "/proc/thread-self/%s", file)
-                            : std::snprintf(room_.data(), room_.size(), "/proc/self/task/%d/%s", name, file);
+                            : std::snprintf(room_.data(), room_.size(), "%s/%d/%s", folder, name, file);
     const Fd opened{::open(room_.data(), O_RDONLY | O_CLOEXEC)};
     length_ =
         static_cast<std::size_t>(std::max<ssize_t>(::read(opened.get(), room_.data(), room_.size()), 0));
@@ -150,6 +150,12 @@ int most_descriptors_and_threads() {
   const ThreadFile status{0, "status"};
   const int descriptors = number_in<int>(status.after("\nFDSize:\t"), 10);
   return descriptors == 0 ? usual_limit : descriptors + number_in<int>(status.after("\nThreads:\t"), 10);
+}
+
+SignalActions signal_actions_of(int pid) {
+  const ThreadFile status{pid, "status", "/proc"};
+  return {.ignored = number_in<std::uint64_t>(status.after("\nSigIgn:\t"), 16),
+          .caught = number_in<std::uint64_t>(status.after("\nSigCgt:\t"), 16)};
 }
 
 bool timers_are_scarce() {

@@ -24,6 +24,13 @@ struct ThreadStatus {
 /// Nothing for a thread that has exited, or that runs no code of the program.
 [[nodiscard]] std::optional<ThreadStatus> status_of(ListedThread thread);
 
+struct SignalActions {
+  std::uint64_t ignored = 0;
+  std::uint64_t caught = 0;
+};
+/// Of any process. All are the default if it cannot be seen.
+[[nodiscard]] SignalActions signal_actions_of(int pid);
+
 /// The descriptors that the process has ever had room for, and its threads.
 [[nodiscard]] int most_descriptors_and_threads();
 

@@ -1,0 +1,83 @@
+// Notes that a rank's process leaves by exec. An older kernel would not let its node tell that from a kill.
+#include <alloca.h>
+#include <unistd.h>
+
+#include <cstdarg>
+
+#include "client/farewell.h"
+#include "client/interpose/interposed.h"
+
+namespace fdsm {
+namespace {
+
+using Strings = char* const*;
+
+constinit Next<int(const char*, Strings, Strings)> next_execve{"execve"};
+constinit Next<int(const char*, Strings, Strings)> next_execvpe{"execvpe"};
+constinit Next<int(int, Strings, Strings)> next_fexecve{"fexecve"};
+constinit Next<int(int, const char*, Strings, Strings, int)> next_execveat{"execveat"};
+[[maybe_unused]] const bool found_exec_early =
+    look_up_early(next_execve, next_execvpe, next_fexecve, next_execveat);
+
+template <class Function, class... Argument>
+int leave_by(Next<Function>& exec, Argument... arguments) {
+  Farewell* const farewell = own_farewell();
+  if (farewell != nullptr) farewell->left = true;
+  const int failure = exec(arguments...);
+  if (farewell != nullptr) farewell->left = false;
+  return failure;
+}
+
+/// `rest` has the arguments after the first, up to a null pointer, and then perhaps the environment.
+template <class Function>
+int leave_with_list(Next<Function>& exec, const char* program, const char* first, va_list rest,
+                    bool has_environment) {
+  va_list ahead;
+  va_copy(ahead, rest);
+  std::size_t count = 1;
+  for (const char* last = first; last != nullptr; last = va_arg(ahead, const char*)) ++count;
+  const Strings environment = has_environment ? va_arg(ahead, Strings) : environ;
+  va_end(ahead);
+  auto* const list =
+      static_cast<char**>(alloca(count * sizeof(char*)));  // The caller may be a child of vfork.
+  list[0] = const_cast<char*>(first);
+  for (std::size_t index = 1; index < count; ++index) list[index] = va_arg(rest, char*);
+  return leave_by(exec, program, list, environment);
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" {
+
+int execve(const char* path, Strings list, Strings environment) noexcept {
+  return leave_by(next_execve, path, list, environment);
+}
+int execvpe(const char* file, Strings list, Strings environment) noexcept {
+  return leave_by(next_execvpe, file, list, environment);
+}
+int fexecve(int file, Strings list, Strings environment) noexcept {
+  return leave_by(next_fexecve, file, list, environment);
+}
+int execveat(int folder, const char* path, Strings list, Strings environment, int flags) noexcept {
+  return leave_by(next_execveat, folder, path, list, environment, flags);
+}
+int execv(const char* path, Strings list) noexcept { return leave_by(next_execve, path, list, environ); }
+int execvp(const char* file, Strings list) noexcept { return leave_by(next_execvpe, file, list, environ); }
+
+#define FDSM_EXEC_WITH_LIST(name, next, has_environment)                              \
+  int name(const char* program, const char* first, ...) noexcept {                    \
+    va_list rest;                                                                     \
+    va_start(rest, first);                                                            \
+    const int failure = leave_with_list(next, program, first, rest, has_environment); \
+    va_end(rest);                                                                     \
+    return failure;                                                                   \
+  }
+FDSM_EXEC_WITH_LIST(execl, next_execve, false)
+FDSM_EXEC_WITH_LIST(execle, next_execve, true)
+FDSM_EXEC_WITH_LIST(execlp, next_execvpe, false)
+
+}  // extern "C"
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)
+
+}  // namespace fdsm
