@@ -1,12 +1,10 @@
 """A wait for a strip ends, however often it is interrupted."""
 
-from user import BUILD, FDSM, SOURCE, UserTest, run
+from c_program import c_program
+from user import FDSM, UserTest, run
 
 # After many rounds the ranks pass their strips themselves. Rank 1 then stores, and sends nothing.
 PROGRAM = r"""
-#include <fdsm.h>
-#include <signal.h>
-#include <unistd.h>
 static fdsm_t* dsm;
 static void interrupt(int number) { fdsm_interrupt(dsm); }
 static uint64_t word(int rank, uint64_t round) { return (2 * rank + round % 2) * 512; }
@@ -34,8 +32,5 @@ int main(void) {
 
 class Interrupted(UserTest):
     def test_a_wait_that_is_repeated_goes_to_the_node(self):
-        source, program = self.folder / "program.c", self.folder / "program"
-        source.write_text(PROGRAM)
-        run("cc", source, "-o", program, f"-I{SOURCE}/include", BUILD / "lib/libfdsm.so",
-            f"-Wl,-rpath,{BUILD}/lib")
+        program = c_program(self.folder, PROGRAM)
         run(FDSM, "run", "-n", 2, "--size", "16M", "--dir", self.folder / "job", "--", program)

@@ -7,7 +7,7 @@
 #include "client/connection/process.h"
 #include "client/interpose/interposed.h"
 #include "client/interpose/loaded_object.h"
-#include "client/interpose/shared_objects.h"
+#include "client/interpose/task_locks.h"
 #include "client/mapped_range.h"
 
 namespace fdsm {
@@ -16,45 +16,51 @@ namespace {
 using shared::NestableLock;
 using shared::PlainLock;
 
-/// Each function takes the lock, and perhaps a hint, and returns an int or nothing.
-using AnyCall = int(void* lock, std::uintptr_t hint);
-
 struct Function {
   const char* name;  ///< Fortran's has an underscore more.
-  int (*on_block)(void* lock);
+  int (*on_block)(void* lock, const TaskLocks& runtime);
 };
 
+PlainLock& plain(void* lock) { return *static_cast<PlainLock*>(lock); }
+NestableLock& nestable(void* lock) { return *static_cast<NestableLock*>(lock); }
+
 template <class Lock>
-constexpr std::array<int (*)(void*), 4> actions{
-    [](void* lock) { return new (lock) Lock, 0; },
-    [](void* lock) { return static_cast<Lock*>(lock)->lock(), 0; },
-    [](void* lock) { return static_cast<Lock*>(lock)->unlock(), 0; },
-    [](void* lock) { return static_cast<int>(static_cast<Lock*>(lock)->try_lock()); }};
-enum Action : std::uint8_t { clear, set, unset, test };
-
+constexpr auto clear = [](void* lock, const TaskLocks&) { return new (lock) Lock, 0; };
 // A runtime may have one empty function for destroying both kinds, so that must not depend on the kind.
-constexpr auto nothing = [](void*) { return 0; };
+constexpr auto nothing = [](void*, const TaskLocks&) { return 0; };
 
-constexpr std::array functions{Function{"omp_init_lock", actions<PlainLock>[clear]},
-                               Function{"omp_init_lock_with_hint", actions<PlainLock>[clear]},
-                               Function{"omp_set_lock", actions<PlainLock>[set]},
-                               Function{"omp_unset_lock", actions<PlainLock>[unset]},
-                               Function{"omp_test_lock", actions<PlainLock>[test]},
-                               Function{"omp_destroy_lock", nothing},
-                               Function{"omp_init_nest_lock", actions<NestableLock>[clear]},
-                               Function{"omp_init_nest_lock_with_hint", actions<NestableLock>[clear]},
-                               Function{"omp_set_nest_lock", actions<NestableLock>[set]},
-                               Function{"omp_unset_nest_lock", actions<NestableLock>[unset]},
-                               Function{"omp_test_nest_lock", actions<NestableLock>[test]},
-                               Function{"omp_destroy_nest_lock", nothing}};
+constexpr std::array functions{
+    Function{"omp_init_lock", clear<PlainLock>},
+    Function{"omp_init_lock_with_hint", clear<PlainLock>},
+    Function{"omp_set_lock", [](void* lock, const TaskLocks&) { return plain(lock).lock(), 0; }},
+    Function{"omp_unset_lock", [](void* lock, const TaskLocks&) { return plain(lock).unlock(), 0; }},
+    Function{"omp_test_lock", [](void* lock, const TaskLocks&) { return plain(lock).try_lock() ? 1 : 0; }},
+    Function{"omp_destroy_lock", nothing},
+    Function{"omp_init_nest_lock", clear<NestableLock>},
+    Function{"omp_init_nest_lock_with_hint", clear<NestableLock>},
+    Function{"omp_set_nest_lock", [](void* lock, const TaskLocks& by) { return by.lock(nestable(lock)), 0; }},
+    Function{"omp_unset_nest_lock",
+             [](void* lock, const TaskLocks& by) { return by.unlock(nestable(lock)), 0; }},
+    Function{"omp_test_nest_lock",
+             [](void* lock, const TaskLocks& by) { return by.try_lock(nestable(lock)); }},
+    Function{"omp_destroy_nest_lock", nothing}};
+
+consteval std::size_t entry_of(std::string_view name) {
+  return static_cast<std::size_t>(std::ranges::find(functions, name, &Function::name) - functions.begin());
+}
 
 // Each binary Python package may bring its own.
 constexpr std::size_t most_runtimes = 128;
 constexpr std::size_t entries_a_runtime = 2 * functions.size();
-constinit std::array<AnyCall*, most_runtimes * entries_a_runtime> originals{};
+constinit std::array<OpenMpCall*, most_runtimes * entries_a_runtime> originals{};
 
 [[gnu::noinline]] int serve(void* lock, std::uintptr_t hint, std::size_t entry) {
-  return in_block(lock) ? functions[entry % functions.size()].on_block(lock) : originals[entry](lock, hint);
+  if (!in_block(lock)) return originals[entry](lock, hint);
+  const auto own = std::span{originals}.subspan(entry - entry % entries_a_runtime);
+  const TaskLocks runtime{own[entry_of("omp_init_nest_lock")], own[entry_of("omp_set_nest_lock")],
+                          own[entry_of("omp_unset_nest_lock")], own[entry_of("omp_test_nest_lock")],
+                          own[entry_of("omp_destroy_nest_lock")]};
+  return functions[entry % functions.size()].on_block(lock, runtime);
 }
 
 template <std::size_t entry>
@@ -63,31 +69,30 @@ int stand_in(void* lock, std::uintptr_t hint) {
 }
 
 constexpr auto stand_ins = []<std::size_t... entry>(std::index_sequence<entry...>) {
-  return std::array<AnyCall*, originals.size()>{stand_in<entry>...};
+  return std::array<OpenMpCall*, originals.size()>{stand_in<entry>...};
 }(std::make_index_sequence<originals.size()>{});
 
 /// The entry of the function by which a runtime is known.
-constexpr std::size_t telltale = 2;
-static_assert(std::string_view{functions[telltale].name} == "omp_set_lock");
+constexpr std::size_t telltale = entry_of("omp_set_lock");
 
 /// Null unless the object is a runtime: libgomp, libomp, libiomp5, libnvomp, or a Python package's copy.
-AnyCall* telltale_of(const LoadedObject& object) {
+OpenMpCall* telltale_of(const LoadedObject& object) {
   const std::string_view file = object.path().substr(object.path().rfind('/') + 1);
   return file.find("omp") == std::string_view::npos
              ? nullptr
-             : reinterpret_cast<AnyCall*>(object.function(functions[telltale].name));
+             : reinterpret_cast<OpenMpCall*>(object.function(functions[telltale].name));
 }
 
-bool is_stand_in(AnyCall* function) { return std::ranges::find(stand_ins, function) != stand_ins.end(); }
+bool is_stand_in(OpenMpCall* function) { return std::ranges::find(stand_ins, function) != stand_ins.end(); }
 
 /// Those that the runtime has been given, or else those of no runtime that is still loaded.
-std::size_t first_entry_for(AnyCall* runtime) {
+std::size_t first_entry_for(OpenMpCall* runtime) {
   for (std::size_t first = 0; first < originals.size(); first += entries_a_runtime) {
     if (originals[first + telltale] == runtime) return first;
   }
   for (std::size_t first = 0; first < originals.size(); first += entries_a_runtime) {
     const auto has_them = [&](const LoadedObject& object) {
-      AnyCall* const other = telltale_of(object);
+      OpenMpCall* const other = telltale_of(object);
       return other != nullptr &&
              (other == originals[first + telltale] || other == stand_ins[first + telltale]);
     };
@@ -97,14 +102,14 @@ std::size_t first_entry_for(AnyCall* runtime) {
 }
 
 void add_routes(const LoadedObject& object, std::vector<Route>& routes) {
-  AnyCall* const runtime = telltale_of(object);
+  OpenMpCall* const runtime = telltale_of(object);
   if (runtime == nullptr || is_stand_in(runtime)) return;
   const std::size_t first = first_entry_for(runtime);
   for (std::size_t index = 0; index < entries_a_runtime; ++index) {
     const std::string name = functions[index % functions.size()].name;
     void* const original = object.function(index < functions.size() ? name : name + "_");
-    if (is_stand_in(reinterpret_cast<AnyCall*>(original))) continue;  // Another thread is at it too.
-    originals[first + index] = reinterpret_cast<AnyCall*>(original);
+    if (is_stand_in(reinterpret_cast<OpenMpCall*>(original))) continue;  // Another thread is at it too.
+    originals[first + index] = reinterpret_cast<OpenMpCall*>(original);
     routes.push_back({original, reinterpret_cast<void*>(stand_ins[first + index])});
   }
 }

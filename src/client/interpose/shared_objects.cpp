@@ -9,7 +9,7 @@
 #include <cstddef>
 #include <utility>
 
-#include "client/connection/process.h"
+#include "client/mapping.h"
 
 namespace fdsm::shared {
 namespace {
@@ -34,7 +34,34 @@ std::uint64_t this_thread() {
   return name;
 }
 
+/// A name of 24 bits. An archive may have brought the block from a cluster that counts its own restores.
+std::uint32_t last_restore() {
+  const Mapping* const mapping = Mapping::current();
+  if (mapping == nullptr) return 0;
+  const NodeLink& link = mapping->link();
+  return (link.cluster_name().id + link.channel().arrangement.load().restores) % 0xffffff + 1;
+}
+
 }  // namespace
+
+std::uint32_t Visitors::enter() {
+  for (Count seen = count_;;) {
+    const std::uint32_t now = last_restore();
+    if (count_.compare_exchange_weak(seen, {now, seen.restore == now ? seen.threads + 1 : 1})) return now;
+  }
+}
+
+void Visitors::leave(std::uint32_t restore) {
+  Count seen = count_;
+  while (seen.restore == restore && seen.threads != 0 &&
+         !count_.compare_exchange_weak(seen, {restore, seen.threads - 1})) {
+  }
+}
+
+bool Visitors::any() const {
+  const Count seen = count_;
+  return seen.threads != 0 && seen.restore == last_restore();
+}
 
 int Mutex::type() const {
   static_assert(offsetof(Mutex, kind_) == offsetof(pthread_mutex_t, __data.__kind) &&
@@ -92,19 +119,19 @@ int Mutex::unlock() {
 int Condition::wait(pthread_mutex_t* mutex, Deadline deadline) {
   if (!deadline.valid()) return EINVAL;
   const std::uint32_t seen = signals_;
-  ++waiters_;
+  const std::uint32_t restore = waiters_.enter();
   const int refused = ::pthread_mutex_unlock(mutex);
   int error = refused;
   {
     const AtExit leave{[&] {
-      --waiters_;
+      waiters_.leave(restore);
       if (refused != 0) return;
       if (const int lost = ::pthread_mutex_lock(mutex)) error = lost;
     }};
     if (refused == 0) {
       error = Waiter{this, deadline}.until([&] {
         ::pthread_testcancel();
-        return signals_ != seen;
+        return signals_ != seen || last_restore() != restore || !waiters_.any();
       });
     }
   }
@@ -112,14 +139,14 @@ int Condition::wait(pthread_mutex_t* mutex, Deadline deadline) {
 }
 
 int Condition::signal() {
-  if (waiters_ == 0) return 0;
+  if (!waiters_.any()) return 0;
   ++signals_;
   Waiter::wake(this);
   return 0;
 }
 
 int Condition::destroy() {
-  return Waiter{this, {}}.until([&] { return waiters_ == 0; });
+  return Waiter{this, {}}.until([&] { return !waiters_.any(); });
 }
 
 int ReadWriteLock::try_read() {
@@ -186,17 +213,46 @@ void NestableLock::unlock() {
   Waiter::wake(this);
 }
 
+Barrier::Round Barrier::arrive() {
+  for (Round seen = round_;;) {
+    Round next = seen;
+    next.restore = last_restore();
+    if (next.restore != seen.restore) {
+      next.arrivals = 0;
+      ++next.drops;
+    }
+    if (++next.arrivals == parties_) {
+      next.arrivals = 0;
+      ++next.number;
+    }
+    if (round_.compare_exchange_weak(seen, next)) return next;
+  }
+}
+
+bool Barrier::await_end(Round joined) {
+  Round seen{};
+  bool dropped = false;
+  Waiter{this, {}}.until([&] {
+    seen = round_;
+    dropped =
+        seen.restore != joined.restore || seen.drops != joined.drops || last_restore() != joined.restore;
+    return dropped || seen.number != joined.number;
+  });
+  // Its round may have ended just before a restore. That can only lower the number.
+  return !dropped || static_cast<std::int16_t>(seen.number - joined.number) > 0;
+}
+
 int Barrier::wait() {
-  const std::uint64_t place = ++arrivals_;
-  const std::uint64_t full = (place + parties_ - 1) / parties_ * parties_;
-  if (place == full) Waiter::wake(this);
-  Waiter{this, {}}.until([&] { return arrivals_ >= full; });
-  ++departures_;
-  return place == full ? PTHREAD_BARRIER_SERIAL_THREAD : 0;
+  const AtExit leave{[this, restore = inside_.enter()] { inside_.leave(restore); }};
+  for (Round joined = arrive(); joined.arrivals != 0; joined = arrive()) {
+    if (await_end(joined)) return 0;
+  }
+  Waiter::wake(this);
+  return PTHREAD_BARRIER_SERIAL_THREAD;
 }
 
 int Barrier::destroy() {
-  return Waiter{this, {}}.until([&] { return departures_ >= arrivals_ / parties_ * parties_; });
+  return Waiter{this, {}}.until([&] { return !inside_.any(); });
 }
 
 int Semaphore::try_wait() {

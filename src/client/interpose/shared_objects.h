@@ -9,6 +9,23 @@
 
 namespace fdsm::shared {
 
+/// Counts the threads that are inside a call on an object. A restore brings back counts of threads that have
+/// gone, and loses those of threads that remain. So a count holds only until the next restore.
+class Visitors {
+ public:
+  /// Returns the name of the last restore, for leave().
+  std::uint32_t enter();
+  void leave(std::uint32_t restore);
+  [[nodiscard]] bool any() const;
+
+ private:
+  struct Count {
+    std::uint32_t restore;
+    std::uint32_t threads;
+  };
+  std::atomic<Count> count_{};
+};
+
 /// Made by libc's pthread_mutex_init, or an initializer, which set only its kind.
 class Mutex {
  public:
@@ -43,8 +60,8 @@ class Condition {
 
  private:
   std::atomic<std::uint32_t> signals_{0};
-  std::atomic<std::uint32_t> waiters_{0};
-  clockid_t clock_;
+  alignas(std::uint64_t) clockid_t clock_;  // Checkpoints have it there.
+  Visitors waiters_;
 };
 
 /// Prefers readers, as libc's does.
@@ -72,7 +89,7 @@ class PlainLock {
   std::atomic<std::uint32_t> held_{0};
 };
 
-/// OpenMP's nestable lock has at least eight bytes. A thread holds it.
+/// OpenMP's nestable lock has at least eight bytes. A thread holds it. See TaskLocks.
 class NestableLock {
  public:
   void lock();
@@ -92,8 +109,21 @@ class Barrier {
   int destroy();
 
  private:
-  std::atomic<std::uint64_t> arrivals_{0};
-  std::atomic<std::uint64_t> departures_{0};
+  /// Arrivals from before a restore are dropped. Those of their threads that still live come again.
+  struct Round {
+    std::uint64_t arrivals : 20;
+    std::uint64_t number : 16;
+    std::uint64_t drops : 4;
+    std::uint64_t restore : 24;
+  };
+
+  /// Returns the round as this arrival has left it.
+  Round arrive();
+  /// False if that arrival has been dropped.
+  bool await_end(Round joined);
+
+  std::atomic<Round> round_{};
+  Visitors inside_;
   std::uint64_t parties_;
 };
 

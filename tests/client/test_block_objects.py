@@ -1,0 +1,108 @@
+"""Barriers, conditions and OpenMP's locks and atomics, in the block."""
+
+from c_program import c_program
+from known_issue import known_issue
+from user import FDSM, UserTest, run
+
+# At each checkpoint one helper waits at the barrier, and another on the condition.
+TURNS = r"""
+static struct { pthread_barrier_t turn; pthread_mutex_t mutex; pthread_cond_t over; long input, sum; }* state;
+static void* add(void* nothing) {
+  for (long input = 0; input != 6; pthread_barrier_wait(&state->turn)) {
+    pthread_barrier_wait(&state->turn);
+    state->sum += input = state->input;
+  }
+  return nothing;
+}
+static void* await_end(void* nothing) {
+  pthread_mutex_lock(&state->mutex);
+  while (state->input != 6) pthread_cond_wait(&state->over, &state->mutex);
+  pthread_mutex_unlock(&state->mutex);
+  return nothing;
+}
+int main(int count, char** words) {
+  fdsm_t* dsm;
+  uint64_t step;
+  pthread_t adder, waiter;
+  CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_map(dsm, (void**)&state) && !fdsm_restore(dsm, &step));
+  if (step == 0) pthread_barrier_init(&state->turn, NULL, 2);
+  pthread_mutex_init(&state->mutex, NULL);
+  pthread_create(&adder, NULL, add, NULL);
+  if (count == 1) pthread_create(&waiter, NULL, await_end, NULL);
+  while (step < 6) {
+    usleep(30000);
+    state->input = ++step;
+    pthread_barrier_wait(&state->turn);
+    pthread_barrier_wait(&state->turn);
+    CHECK(state->sum == step * (step + 1) / 2);
+    usleep(30000);
+    if (step != 3 || unlink("once") != 0) CHECK(!fdsm_checkpoint(dsm, step));
+    else count == 1 ? raise(SIGKILL) : (CHECK(!fdsm_restore(dsm, &step)), 0);
+  }
+  pthread_mutex_lock(&state->mutex);
+  pthread_cond_signal(&state->over);
+  pthread_mutex_unlock(&state->mutex);
+  CHECK(!pthread_join(adder, NULL) && (count != 1 || !pthread_join(waiter, NULL)));
+  CHECK(!pthread_barrier_destroy(&state->turn) && !pthread_cond_destroy(&state->over));
+}
+"""
+
+TASKS = r"""
+#include <omp.h>
+int main(void) {
+  fdsm_t* dsm;
+  omp_nest_lock_t* lock;
+  CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_map(dsm, (void**)&lock));
+  omp_init_nest_lock(lock);
+#pragma omp parallel num_threads(1)
+  {
+    omp_set_nest_lock(lock);
+#pragma omp task if (0)
+    CHECK(omp_test_nest_lock(lock) == 0);
+    CHECK(omp_test_nest_lock(lock) == 2);
+    omp_unset_nest_lock(lock);
+    omp_unset_nest_lock(lock);
+#pragma omp task if (0)
+    CHECK(omp_test_nest_lock(lock) == 1);
+  }
+}
+"""
+
+# This is what GCC makes of an atomic on a complex number, with a wait that shows whether both ranks get in.
+WIDE_ATOMIC = r"""
+void GOMP_atomic_start(void), GOMP_atomic_end(void);
+int main(void) {
+  fdsm_t* dsm;
+  volatile long* words;
+  CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_map(dsm, (void**)&words) && !fdsm_barrier(dsm));
+  GOMP_atomic_start();
+  const long before = words[2];
+  words[fdsm_rank(dsm)] = 1;
+  for (int naps = 0; naps < 3000 && !words[!fdsm_rank(dsm)]; ++naps) usleep(10000);
+  words[2] = before + 1;
+  GOMP_atomic_end();
+  CHECK(!fdsm_barrier(dsm));
+  printf("sum %ld\n", words[2]);
+}
+"""
+
+
+class BlockObjects(UserTest):
+    def job(self, source, *arguments, ranks=1):
+        (self.folder / "once").touch()
+        program = c_program(self.folder, source, "-fopenmp")
+        return run(FDSM, "run", "-n", ranks, "--size", "16M", "--", program, *arguments, cwd=self.folder)
+
+    def test_after_a_restart_they_count_no_thread_of_the_last_attempt(self):
+        self.assertIn("1 restart", self.job(TURNS))
+
+    def test_a_thread_that_waits_through_a_restore_counts_once(self):
+        self.job(TURNS, "restores")
+
+    def test_a_nestable_lock_belongs_to_a_task(self):
+        self.job(TASKS)
+
+    def test_an_emulated_atomic_excludes_other_ranks(self):
+        output = self.job(WIDE_ATOMIC, ranks=2)
+        with known_issue("emulated-atomics"):
+            self.assertIn("sum 2", output)
