@@ -1,6 +1,6 @@
 # Spare timers park the threads that have none yet
 
-Status: current.
+Status: current. [guard-fails-open.md](bugs/library/guard-fails-open.md) says what happens beyond 64 threads.
 
 It replaces [unseen-thread-paused.md](bugs/library/unseen-thread-paused.md) and [handler-before-thread-start.md](bugs/library/handler-before-thread-start.md).
 

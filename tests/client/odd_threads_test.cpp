@@ -95,6 +95,30 @@ void start_masked() {
   load_for_ever();
 }
 
+const std::array<std::uintptr_t, 4> ignored{reinterpret_cast<std::uintptr_t>(SIG_IGN)};
+constexpr int guards_signal = 33;
+
+void start_ignoring() {
+  REQUIRE(::syscall(SYS_rt_sigaction, guards_signal, &ignored, nullptr, 8) == 0);
+  load_for_ever();
+}
+
+void start_handler_with_full_mask() {
+  struct sigaction action{};
+  action.sa_handler = [](int) { load_for_ever(); };
+  std::memset(&action.sa_mask, 0xff, sizeof action.sa_mask);
+  REQUIRE(::sigaction(SIGUSR1, &action, nullptr) == 0 && ::raise(SIGUSR1) == 0);
+}
+
+void start_handler_in_a_wait_with_full_mask() {
+  sigset_t mask{};
+  std::memset(&mask, 0xff, sizeof mask);
+  REQUIRE(::signal(SIGUSR1, [](int) { load_for_ever(); }) != SIG_ERR &&
+          ::pthread_sigmask(SIG_BLOCK, &mask, nullptr) == 0 && ::raise(SIGUSR1) == 0);
+  ::sigdelset(&mask, SIGUSR1);
+  ::sigsuspend(&mask);
+}
+
 void start_deaf() {
   REQUIRE(bare_syscall(SYS_rt_sigprocmask, SIG_BLOCK, &all_signals, nullptr, 8) == 0);
   load_for_ever();
@@ -238,7 +262,10 @@ INSTANTIATE_TEST_SUITE_P(Threads, OddThreads,
                          testing::Values(Kind{"c11", start_c11}, Kind{"timer", start_timer},
                                          Kind{"aio", start_aio}, Kind{"queue", start_queue},
                                          Kind{"lookup", start_lookup}, Kind{"clone", start_clone},
-                                         Kind{"masked", start_masked}, Kind{"signalled", start_signalled},
+                                         Kind{"masked", start_masked}, Kind{"ignoring", start_ignoring},
+                                         Kind{"handler_mask", start_handler_with_full_mask},
+                                         Kind{"wait_mask", start_handler_in_a_wait_with_full_mask},
+                                         Kind{"signalled", start_signalled},
                                          Kind{"signalled_c11", start_signalled_c11},
                                          Kind{"signalled_with_own_mask", start_signalled_with_own_mask}),
                          [](const auto& info) { return info.param.name; });
@@ -267,6 +294,16 @@ TEST(Threads, OneThatHasJustBlockedTheSignalEndsItsProcessWhenTheNodeStalls) {
     start_deaf();
   }};
   thread.pause_node_until_the_reader_ends();
+  ASSERT_FALSE(thread.reader().running());
+  EXPECT_EQ(thread.reader().wait(), Child::killed);
+}
+
+TEST(Threads, AProcessThatIgnoresTheSignalUnseenIsEndedWhenTheNodeStalls) {
+  OddThread thread{[] {
+    REQUIRE(bare_syscall(SYS_rt_sigaction, guards_signal, &ignored, nullptr, 8) == 0);
+    load_for_ever();
+  }};
+  thread.rewrite(false);
   ASSERT_FALSE(thread.reader().running());
   EXPECT_EQ(thread.reader().wait(), Child::killed);
 }
@@ -300,17 +337,24 @@ TEST(Threads, OneThatNoCallAnnouncedIsParkedEvenIfItsProcessIsPausedAtOnce) {
       [] { REQUIRE(hidden_clone(pause_and_load, stack.end(), as_thread, nullptr) > 0); });
 }
 
+template <std::size_t count>
+void start_many_hidden() {
+  alignas(16) static std::array<std::array<char, 1 << 16>, count> stacks;
+  static std::atomic<std::size_t> started = 0;
+  const auto body = [](void*) {
+    if (++started == stacks.size()) pause_and_load(nullptr);
+    while (board->acknowledged == 0) bare_syscall(SYS_sched_yield);
+    return thread_body(nullptr);
+  };
+  for (auto& own : stacks) REQUIRE(hidden_clone(body, own.end(), as_thread, nullptr) > 0);
+}
+
 TEST(Threads, SixtyFourThatNoCallAnnouncedAreAllParked) {
-  expect_parked_in_every_pause([] {
-    alignas(16) static std::array<std::array<char, 1 << 16>, 64> stacks;
-    static std::atomic<std::size_t> started = 0;
-    const auto body = [](void*) {
-      if (++started == stacks.size()) pause_and_load(nullptr);
-      while (board->acknowledged == 0) bare_syscall(SYS_sched_yield);
-      return thread_body(nullptr);
-    };
-    for (auto& own : stacks) REQUIRE(hidden_clone(body, own.end(), as_thread, nullptr) > 0);
-  });
+  expect_parked_in_every_pause(start_many_hidden<64>);
+}
+
+TEST(Threads, NoneOfHundredsLoadsAStaleValue) {
+  for (int trial = 0; trial < 5; ++trial) OddThread{start_many_hidden<300>}.rewrite(true);
 }
 
 TEST(Threads, AHandlerThatComesBeforeANotificationsFunctionIsParked) {

@@ -79,7 +79,13 @@ Time Guard::follow_deadline() {
   if (running_until_ != Time{} && !kills_ && now >= running_until_ + margin_) hear_stragglers();
   thread_timers::set_doubt(hearing_.in_doubt());
   if (link_.channel().fenced) link_.end();
-  if (const bool kills = always_kills_ || deaf_ || thread_timers::missed_a_thread();
+  const bool handled = thread_timers::has_handler();
+  if (!handled && !always_kills_ && !std::exchange(warned_, true)) {
+    say("the action of signal 33, which guards the mapping, has been changed. This process is now killed if "
+        "it or "
+        "its node is paused for a third of a lease");
+  }
+  if (const bool kills = always_kills_ || deaf_ || !handled || thread_timers::missed_a_thread();
       std::exchange(kills_, kills) != kills) {
     thread_timers::kill_at(kills ? running_until_ : never);
   }
@@ -90,7 +96,7 @@ Time Guard::follow_deadline() {
     running_until_ = std::max(deadline - park_early, Time{1});
     if (kills_) thread_timers::kill_at(running_until_ + park_early - margin_);
     thread_timers::run_until(running_until_);
-  } else if (kills_ && now >= running_until_ + least_margin) {
+  } else if (kills_ && handled && now >= running_until_ + least_margin) {
     call_off_kill_if_parked();
   }
   const Duration longest =

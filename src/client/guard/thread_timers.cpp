@@ -57,13 +57,15 @@ struct State {
   std::atomic<Time> until{never};
   std::atomic<std::uint32_t> moves{0};
   std::atomic<std::size_t> parked{0};
+  std::atomic<std::size_t> spares_taken{0};
 };
 
 constinit State state;
 constinit std::array<Cover, most_threads> covers{};
 /// They signal the process. A thread that is continued takes such a signal before its first instruction, and
-/// no second one while it is parked. The mover may take one too.
-constinit std::array<Pair, most_unseen_threads + 1> spares{};
+/// no second one while it is parked. The mover may take one too. The second half hold threads back while the
+/// process is being killed for having too many.
+constinit std::array<Pair, 2 * most_unseen_threads + 1> spares{};
 constinit std::atomic<Handler> libc_handler{nullptr};
 
 // A child of fork has neither the timers nor the block.
@@ -71,7 +73,8 @@ constinit std::atomic<Handler> libc_handler{nullptr};
 
 // glibc installs its handler for the signal once, with the first thread, and refuses to change it.
 bool change_action(int signal, const KernelAction* next, KernelAction* before) {
-  return ::syscall(SYS_rt_sigaction, signal, next, before, sizeof(SignalMask)) == 0;
+  return unchecked_syscall(SYS_rt_sigaction, {static_cast<unsigned>(signal), word(next), word(before),
+                                              sizeof(SignalMask)}) == 0;
 }
 
 /// Holds the mutex. A thread must not be parked meanwhile, or nobody could move the timers.
@@ -108,6 +111,14 @@ void admit_plain_signals(const ucontext_t& context) {
   change_mask(SIG_UNBLOCK, plain_signals() & ~blocked);
 }
 
+// A message can take long, and the spares must not run out meanwhile.
+void take_spare() {
+  const std::size_t taken = ++state.spares_taken;
+  if (taken == most_unseen_threads + 1)
+    end_process("it had just started over 64 threads by raw system calls when its node's deadline passed");
+  if (taken > most_unseen_threads * 3 / 2) ::tgkill(::getpid(), ::gettid(), SIGKILL);
+}
+
 void on_signal(int signal, siginfo_t* info, void* context) {
   if (info->si_code != SI_TIMER) return libc_handler.load()(signal, info, context);
   if (::gettid() == state.mover) {
@@ -119,12 +130,15 @@ void on_signal(int signal, siginfo_t* info, void* context) {
   // the signal is pending again, and comes before the thread's next instruction.
   const int before = errno;
   const Excuse excuse;
+  const bool by_spare = info->si_value.sival_ptr == &spares;
+  if (by_spare) take_spare();
   admit_plain_signals(*static_cast<ucontext_t*>(context));
   if (void* const fetch = info->si_value.sival_ptr; word(fetch) - block_address < mapped_bytes)
     std::ignore = static_cast<const std::atomic<char>*>(fetch)->load();
   ++state.parked;
   wait_while_expired();
   --state.parked;
+  if (by_spare) --state.spares_taken;
   errno = before;
 }
 
@@ -145,6 +159,7 @@ int create_timer(int signal, int thread) {
   event.sigev_signo = signal;
   event.sigev_notify = thread != 0 ? SIGEV_THREAD_ID : SIGEV_SIGNAL;
   event._sigev_un._tid = thread;
+  event.sigev_value.sival_ptr = thread != 0 ? nullptr : &spares;
   int timer = no_timer;
   return ::syscall(SYS_timer_create, CLOCK_BOOTTIME, &event, &timer) == 0 ? timer : no_timer;
 }
@@ -310,6 +325,11 @@ std::optional<std::size_t> cover_all() {
     if (std::ranges::find(in_use(), thread.id, &Cover::thread) == in_use().end()) cover(thread.id);
   });
   return listed ? std::optional{threads} : std::nullopt;
+}
+
+bool has_handler() {
+  KernelAction action;
+  return change_action(park_signal, nullptr, &action) && action.handler == on_signal;
 }
 
 bool missed_a_thread() { return state.missed; }

@@ -14,7 +14,7 @@ namespace fdsm::thread_timers {
 /// pthread_sigmask, sigwait or handler's mask can hold it back.
 inline constexpr int park_signal = 33;
 
-/// So many threads that have no timer yet are parked by spare ones.
+/// So many threads that have no timer yet are parked by spare ones. One more ends the process.
 inline constexpr std::size_t most_unseen_threads = 64;
 
 using SignalMask = std::uint64_t;
@@ -56,6 +56,8 @@ void wait_until_all_are_heard();
 /// Gives a timer to each thread that has none. Returns how many threads should have one, if they can be
 /// listed. For the moving thread.
 std::optional<std::size_t> cover_all();
+/// False once a raw system call has changed what the signal does.
+[[nodiscard]] bool has_handler();
 /// Whether some thread has ever had to go without, since open().
 [[nodiscard]] bool missed_a_thread();
 

@@ -20,17 +20,25 @@ namespace fdsm {
 /// For a library that was loaded after libc. False if some calls may still go straight to libc.
 [[nodiscard]] bool step_in_front_of_libc();
 
-/// Likewise for `_exit` and `kill`, which a rank needs even if it maps nothing.
+/// Likewise for `_exit`, `exec` and `kill`, which a rank needs even if it maps nothing.
 void step_in_front_of_exits();
 
 /// For the libraries that pin memory, which a program may have linked or loaded before this one.
 void step_in_front_of_pinners();
 /// For the object at `address`, which has just been loaded and may have brought its own copy of one.
 void bind_to_own_pinners(std::uintptr_t address);
+/// An object that was linked with the library asks for libc's names with no version. Where libc comes first,
+/// the loader gives it the oldest. This mends the object at `address`, or else all.
+void bind_to_present_versions(std::optional<std::uintptr_t> address = {});
+/// The present version of a function, in the objects after the library. Null if they have none.
+[[nodiscard]] void* next_definition(const char* name);
 /// For the OpenMP runtimes that are loaded.
 void step_in_front_of_openmp();
 /// Steps in front of both kinds, and of those that are loaded later.
 void follow_loading();
+
+/// For the handlers that were installed before the library stood in front of libc.
+void admit_parking_in_handlers();
 
 /// Returns once the objects that other threads are loading have been bound and have run their constructors.
 void wait_for_loader();
@@ -108,11 +116,7 @@ class Next {
   Function* find(int mode = RTLD_LAZY | RTLD_NOLOAD) {
     Function* function = found_.load(std::memory_order_relaxed);
     if (function != nullptr) return function;
-    // Before glibc 2.36, dlsym would find an older kind of condition here, of another size.
-    const std::string_view name{name_};
-    const bool has_older_kind = name.starts_with("pthread_cond_") && name != "pthread_cond_clockwait";
-    function = reinterpret_cast<Function*>(has_older_kind ? ::dlvsym(RTLD_NEXT, name_, "GLIBC_2.3.2")
-                                                          : ::dlsym(RTLD_NEXT, name_));
+    function = reinterpret_cast<Function*>(next_definition(name_));
     // Its home comes before the library in the search order, or is not in it.
     if (function == nullptr) return find_in(library_, mode);
     found_.store(function, std::memory_order_relaxed);

@@ -74,6 +74,8 @@ long checked(long number, const Arguments& arguments) {
   // address.
   if (number == SYS_rt_sigprocmask && static_cast<unsigned>(arguments[0]) <= SIG_SETMASK)
     return change_mask_but_for_parking(arguments);
+  if (number == SYS_rt_sigaction && static_cast<int>(arguments[0]) == thread_timers::park_signal)
+    return unchecked_syscall(number, {arguments[0], 0, arguments[2], arguments[3]});
   if (number == SYS_process_vm_readv || number == SYS_process_vm_writev)
     return copy_between_processes(number, arguments);
   if (forks(number, arguments)) {

@@ -39,6 +39,13 @@ constexpr std::array interposed{"pthread_create",
                                 "aio_fsync",
                                 "lio_listio",
                                 "syscall",
+                                "sigaction",
+                                "sigsuspend",
+                                "ppoll",
+                                "pselect",
+                                "epoll_pwait",
+                                "setcontext",
+                                "swapcontext",
                                 "mlock",
                                 "mprotect",
                                 "pkey_mprotect",
@@ -227,7 +234,7 @@ bool divert_libc(std::span<const char* const> names) {
   std::ranges::transform(names, routes.begin(), [&](const char* name) {
     // A library that stands between this one and libc would be sent back here, for ever.
     void* const original = ::dlsym(libc, name);
-    void* const next = ::dlsym(RTLD_NEXT, name);
+    void* const next = next_definition(name);
     return Route{next == nullptr || next == original ? original : nullptr, ::dlsym(library, name)};
   });
   return divert(routes, names);
@@ -263,7 +270,9 @@ void follow_loading() {
 // for gprof, whose definition in the program comes first. Standing in front of dlopen would change where it
 // searches.
 extern "C" void __gmon_start__() {  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-dcl*)
-  if (constructed) bind_to_own_pinners(word(__builtin_return_address(0)));
+  const std::uintptr_t caller = word(__builtin_return_address(0));
+  if (constructed) bind_to_present_versions(caller);
+  if (constructed) bind_to_own_pinners(caller);
   if (constructed) gates::set_up();
   if (follows_loading) step_in_front_of_openmp();
 }
@@ -275,11 +284,14 @@ void wait_for_loader() { ::dlclose(::dlopen(nullptr, RTLD_LAZY)); }
 bool divert(std::span<const Route> routes) { return divert(routes, {}); }
 
 void step_in_front_of_exits() {
-  [[maybe_unused]] static const bool done = divert_libc(std::array{"_exit", "kill", "killpg"});
+  [[maybe_unused]] static const bool done =
+      divert_libc(std::array{"_exit", "kill", "killpg", "execve", "execveat", "fexecve", "execv", "execvp",
+                             "execvpe", "execl", "execle", "execlp"});
 }
 
 bool step_in_front_of_libc() {
   static const bool done = divert_libc(interposed) && divert_libc(calls_on_locks());
+  admit_parking_in_handlers();
   return done;
 }
 

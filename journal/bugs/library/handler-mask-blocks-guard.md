@@ -1,0 +1,13 @@
+# A handler's mask could block the guard's signal, through libc
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** A program filled `sa_mask` by `memset`. It and its node were paused while that handler ran, which then loaded an old value. Status 0, and no message.
+
+**Cause.** glibc keeps signal 33 out of `sigfillset` and `pthread_sigmask`, but passes other masks on as they are.
+
+**Fix.** The library takes the signal out in `sigaction`, `sigsuspend`, `ppoll`, `pselect`, `epoll_pwait`, `setcontext` and `swapcontext`. As it maps the block, it does so for the handlers that are there already.
+
+**Test.** `Threads/OddThreads.*/handler_mask` and `wait_mask`.
+
+**Cost.** None to speak of.

@@ -1,0 +1,89 @@
+// Keeps the guard's signal out of the masks that libc passes on as they are. One that was filled by memset
+// has it.
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/select.h>
+#include <ucontext.h>
+
+#include "client/guard/thread_timers.h"
+#include "client/interpose/interposed.h"
+
+namespace fdsm {
+namespace {
+
+constinit Next<int(int, const struct sigaction*, struct sigaction*)> next_sigaction{"sigaction"};
+constinit Next<int(const sigset_t*)> next_sigsuspend{"sigsuspend"};
+constinit Next<int(pollfd*, nfds_t, const timespec*, const sigset_t*)> next_ppoll{"ppoll"};
+constinit Next<int(int, fd_set*, fd_set*, fd_set*, const timespec*, const sigset_t*)> next_pselect{"pselect"};
+constinit Next<int(int, epoll_event*, int, int, const sigset_t*)> next_epoll_pwait{"epoll_pwait"};
+constinit Next<int(const ucontext_t*)> next_setcontext{"setcontext"};
+constinit Next<int(ucontext_t*, const ucontext_t*)> next_swapcontext{"swapcontext"};
+[[maybe_unused]] const bool found_masks_early =
+    look_up_early(next_sigaction, next_sigsuspend, next_ppoll, next_pselect, next_epoll_pwait,
+                  next_setcontext, next_swapcontext);
+
+/// True if it had to change the mask. sigdelset refuses this signal.
+bool admit_parking(sigset_t& mask) {
+  constexpr auto parking = thread_timers::bit(thread_timers::park_signal);
+  if ((mask.__val[0] & parking) == 0) return false;
+  mask.__val[0] &= ~parking;
+  return true;
+}
+
+template <class Function, class... Argument>
+int with_mask(Next<Function>& call, const sigset_t* mask, Argument... earlier) {
+  if (mask == nullptr) return call(earlier..., mask);
+  sigset_t copy = *mask;
+  admit_parking(copy);
+  return call(earlier..., &copy);
+}
+
+const ucontext_t* admitting(const ucontext_t* context) {
+  admit_parking(const_cast<ucontext_t*>(context)->uc_sigmask);
+  return context;
+}
+
+}  // namespace
+
+void admit_parking_in_handlers() {
+  for (int signal = 1; signal < NSIG; ++signal) {
+    if (struct sigaction action{};
+        next_sigaction(signal, nullptr, &action) == 0 && admit_parking(action.sa_mask))
+      next_sigaction(signal, &action, nullptr);
+  }
+}
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" {
+
+int sigaction(int signal, const struct sigaction* action, struct sigaction* before) noexcept {
+  if (action == nullptr) return next_sigaction(signal, action, before);
+  struct sigaction copy = *action;
+  admit_parking(copy.sa_mask);
+  return next_sigaction(signal, &copy, before);
+}
+
+int sigsuspend(const sigset_t* mask) { return with_mask(next_sigsuspend, mask); }
+
+int ppoll(pollfd* files, nfds_t count, const timespec* limit, const sigset_t* mask) {
+  return with_mask(next_ppoll, mask, files, count, limit);
+}
+
+int pselect(int count, fd_set* in, fd_set* out, fd_set* odd, const timespec* limit, const sigset_t* mask) {
+  return with_mask(next_pselect, mask, count, in, out, odd, limit);
+}
+
+int epoll_pwait(int poller, epoll_event* events, int most, int limit, const sigset_t* mask) {
+  return with_mask(next_epoll_pwait, mask, poller, events, most, limit);
+}
+
+int setcontext(const ucontext_t* next) noexcept { return next_setcontext(admitting(next)); }
+
+int swapcontext(ucontext_t* present, const ucontext_t* next) noexcept {
+  return next_swapcontext(present, admitting(next));
+}
+
+}  // extern "C"
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)
+
+}  // namespace fdsm
