@@ -13,7 +13,8 @@ namespace fdsm {
 namespace {
 
 constinit Next<int(pid_t, int)> next_kill{"kill"};
-[[maybe_unused]] const bool found_kill_early = look_up_early(next_kill);
+// Before any other initializer can step in front of it.
+[[gnu::constructor(101)]] void find_kill() { look_up_early(next_kill); }
 
 bool is_meant_to_end(pid_t victim, int signal) {
   using thread_timers::bit;

@@ -16,8 +16,10 @@ constinit Next<int(const char*, Strings, Strings)> next_execve{"execve"};
 constinit Next<int(const char*, Strings, Strings)> next_execvpe{"execvpe"};
 constinit Next<int(int, Strings, Strings)> next_fexecve{"fexecve"};
 constinit Next<int(int, const char*, Strings, Strings, int)> next_execveat{"execveat"};
-[[maybe_unused]] const bool found_exec_early =
-    look_up_early(next_execve, next_execvpe, next_fexecve, next_execveat);
+// Before any other initializer can step in front of them.
+[[gnu::constructor(101)]] void find_exec() {
+  look_up_early(next_execve, next_execvpe, next_fexecve, next_execveat);
+}
 
 template <class Function, class... Argument>
 int leave_by(Next<Function>& exec, Argument... arguments) {
