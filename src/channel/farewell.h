@@ -35,8 +35,8 @@ struct Farewell {
   std::atomic<bool> left;       ///< On purpose but with no status, as by `exec`.
   std::atomic<bool> dismissed;  ///< It has seen that the signal which ends it came from its own rank.
   struct Victim {
-    int pid;  ///< Negated for a group.
-    int signal;
+    int pid;     ///< Negated for a group.
+    int signal;  ///< Zero if the victim ignores it.
   };
   /// The last that it has told to end. The node takes them out.
   std::array<std::atomic<Victim>, 256> victims;

@@ -16,16 +16,20 @@ constinit Next<int(pid_t, int)> next_kill{"kill"};
 // Before any other initializer can step in front of it.
 [[gnu::constructor(101)]] void find_kill() { look_up_early(next_kill); }
 
-bool is_meant_to_end(pid_t victim, int signal) {
+/// Nothing unless the signal is meant to end it.
+std::optional<Farewell::Victim> as_victim(pid_t victim, int signal) {
   using thread_timers::bit;
   constexpr auto harmless = bit(SIGCHLD) | bit(SIGCONT) | bit(SIGSTOP) | bit(SIGTSTP) | bit(SIGTTIN) |
                             bit(SIGTTOU) | bit(SIGURG) | bit(SIGWINCH);
   constexpr auto requests_to_end = bit(SIGTERM) | bit(SIGINT) | bit(SIGQUIT);
-  if (signal <= 0 || signal >= NSIG) return false;
+  if (signal <= 0 || signal >= NSIG) return std::nullopt;
   const int before = errno;
   const SignalActions actions = victim > 0 ? signal_actions_of(victim) : SignalActions{};
   errno = before;
-  return (bit(signal) & (harmless | actions.ignored | (actions.caught & ~requests_to_end))) == 0;
+  if ((bit(signal) & (harmless | actions.ignored | actions.caught) & ~requests_to_end) != 0)
+    return std::nullopt;
+  return Farewell::Victim{victim == 0 ? -::getpgrp() : victim,
+                          (bit(signal) & actions.ignored) != 0 ? 0 : signal};
 }
 
 void on_ending_signal(int signal, siginfo_t* info, void* /*context*/) {
@@ -57,8 +61,9 @@ void listen_for_dismissal() {
 extern "C" {
 
 int kill(pid_t victim, int signal) noexcept {
-  if (Farewell* farewell = own_farewell(); farewell != nullptr && is_meant_to_end(victim, signal))
-    farewell->note_victim({victim == 0 ? -::getpgrp() : victim, signal});
+  if (Farewell* const farewell = own_farewell()) {
+    if (const auto meant = as_victim(victim, signal)) farewell->note_victim(*meant);
+  }
   return next_kill(victim, signal);
 }
 

@@ -118,6 +118,7 @@ void Endings::note_dismissals(std::uint32_t rank) {
                            (one.farewell->pid == pid || one.group == -pid) &&
                            (killer.has_worked || Farewell::serves_parent(one.role));
         one.dismissed |= meant;
+        one.was_reached |= meant && signal != 0;
         one.was_sent_kill |= meant && signal == SIGKILL;
       }
     }
@@ -157,8 +158,9 @@ void Endings::on_death(ProcessId id) {
   Rank& rank = ranks_.at(number);
   note_dismissals(number);
   // A signal that it has outlived does not excuse what struck it afterwards, while its rank was at work.
-  if (const std::optional<Exit> seen = dead.process.exit();
-      seen && is_struck(*seen) && !dead.was_sent_kill && !dead.outlasts_work && !rank.has_exited)
+  if (const std::optional<Exit> seen = dead.process.exit(); (seen ? is_struck(*seen) : !dead.was_reached) &&
+                                                            !dead.was_sent_kill && !dead.outlasts_work &&
+                                                            !rank.has_exited)
     dead.dismissed = false;
   dead.dismissed |= dead.farewell->dismissed;
   const bool left_behind =

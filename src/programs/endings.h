@@ -43,6 +43,7 @@ class Endings {
     bool had_principal = false;  ///< Its rank did, when it attached.
     int group = 0;               ///< When it began to work.
     bool dismissed = false;      ///< Another process of its rank has ended it on purpose.
+    bool was_reached = false;    ///< By such a signal that it does not ignore.
     bool was_sent_kill = false;  ///< It may outlive any other signal.
     bool outlasts_work = false;  ///< It ran when one that had worked ended well.
   };

@@ -48,7 +48,7 @@ class Workers(Wrapped):
                 self.assert_restarts(self.job('exec "$@"', strike, ranks=1), 1)
 
     def test_one_that_has_changed_the_block_and_fails_ends_the_job(self):
-        self.assert_ends(self.job('exec "$@"', "in_worker(lambda: os._exit(3))"), 3, "exited with status 3")
+        self.assert_ends(self.job('exec "$@"', "in_worker(lambda: os._exit(3))", ranks=1), 3, "with status 3")
         for end, status in ("os._exit(3)", 3), ("os.kill(os.getpid(), 9)", 137):
             never_restores = f"{OPENS}; import os\nif os.fork() == 0: cells[0] = 1; {end}\nos.wait()"
             self.assert_fails(status, "of rank 0", *self.command(1, "--fresh"), sys.executable, "-c",

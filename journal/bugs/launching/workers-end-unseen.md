@@ -17,7 +17,7 @@ So every sound way to go had to leave word:
 | way | word |
 | --- | --- |
 | `exec`, `quick_exit` | The library notes them |
-| A signal from an attached process | `kill` notes any that is meant to end its victim. One that the victim ignores is not, nor one that it handles, but for SIGTERM, SIGINT and SIGQUIT |
+| A signal from an attached process | `kill` notes any that is meant to end its victim. Of those that the victim handles or ignores, only SIGTERM, SIGINT and SIGQUIT are. An ignored one excuses no death |
 | A signal from a shell, or a pool's parent that never attaches | The worker handles it, looks at the sender, and dies of it |
 | Being left behind | Its end is remembered, and counts if another program attaches |
 
