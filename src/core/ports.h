@@ -202,6 +202,8 @@ class Programs {
   virtual ~Programs() = default;
   /// These processes' deadlines rise no further than that, until the next such call. One may be named twice.
   virtual void hold_back(std::vector<LockLimit> limits) = 0;
+  /// The ranks that keep files. Those must stand still unless their attempt is known to be the last.
+  [[nodiscard]] virtual std::vector<ProcessId> file_writers() const { return {}; }
   virtual void answer(CallId call, Answer answer) = 0;
   /// Advice: the call has waited for long, and is about to be answered.
   virtual void expect_answer(CallId /*call*/) {}

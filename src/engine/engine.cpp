@@ -219,6 +219,8 @@ struct Engine::Parts {
     if (ticking) {
       std::vector<LockLimit> limits = locks.limits();
       processes.add_limits(limits);
+      for (const ProcessId id : context.ports.programs.file_writers())
+        limits.push_back({id, tenancies.hold_off_restores()});
       context.ports.programs.hold_back(std::move(limits));
       tenancies.extend_deadline();
     }

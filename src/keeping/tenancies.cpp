@@ -491,6 +491,20 @@ void Tenancies::report_unreachable() {
   next_report_ = context_.now + (reported.empty() ? context_.timing.tick : context_.timing.resend);
 }
 
+// No shard that has had a writer in the attempt skips a restore, and its reset waits for that writer's lease.
+Time Tenancies::hold_off_restores() {
+  Time until{};
+  for (const ShardId shard : shards_) {
+    const Tenancy& tenancy = *find(shard);
+    if (tenancy.state == State::active && tenancy.writer && tenancy.attempt == context_.attempt &&
+        !tenancy.given_up)
+      until = std::max(until, tenancy.expiry);
+    if (until >= context_.now + context_.lease_over(3)) return until;
+  }
+  obtain(ShardId{0}, true);
+  return until;
+}
+
 void Tenancies::extend_deadline() {
   Time deadline = context_.now + context_.lease_over(3);
   for (const ShardId shard : shards_) {

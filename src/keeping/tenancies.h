@@ -109,6 +109,8 @@ class Tenancies {
   /// True if it did anything.
   bool advance();
   void tick();
+  /// Until when no restore can end without this node having heard of it. It registers if that needs it.
+  [[nodiscard]] Time hold_off_restores();
   /// Lets programs run for as long as every lease that they depend on lasts.
   void extend_deadline();
   [[nodiscard]] Time deadline() const { return deadline_; }

@@ -90,10 +90,10 @@ class Writers(ModelTest):
               if (count > 2) CHECK(fdsm_map(dsm, &base) == FDSM_OK);
               if (count > 1) CHECK(fdsm_detach(dsm) == FDSM_OK);
               if (!first_time()) return 0;
-              const int node = own_node(), launcher = atoi(getenv("LAUNCHER"));
               char waker[200];
-              sprintf(waker, "(sleep 3; kill -CONT %d %d; kill -KILL %d) &", node, launcher, getpid());
-              kill(launcher, SIGSTOP), kill(node, SIGSTOP), CHECK(system(waker) == 0);
+              sprintf(waker, "all=\\"$LAUNCHER $(cat c/node-*/pid)\\"; kill -STOP $all; kill -CONT %d; "
+                             "(sleep 4; kill -KILL %d; kill -CONT $all) &", own_node(), getpid());
+              CHECK(system(waker) == 0);
               for (int i = 0; i < 25; i++) usleep(100000);
               fclose(fopen("log", "a")), pause();
             }""")

@@ -21,7 +21,9 @@ constinit State state;
 [[maybe_unused]] const bool ends_in_children = run_in_children([] { new (&state) State; });
 
 Result<> stand() {
-  if (state.link == nullptr || state.is_relieved || state.guard != nullptr) return {};
+  if (state.link == nullptr) return {};
+  state.link->channel().writes_files = true;
+  if (state.is_relieved || state.guard != nullptr) return {};
   auto guard = Guard::start(*state.link, -1, state.sees_new_threads, [] { return state.link->usable(); });
   FDSM_TRY(guard);
   state.guard = guard->release();
