@@ -110,6 +110,9 @@ int fdsm_restore(fdsm_t* dsm, uint64_t* step);
  * rank count, and fdsm_restore is if a saved step has no value of its own for the name. Call it again if the
  * memory moves, and with NULL and 0 before it is freed or resized. It maps the block. */
 int fdsm_protect(fdsm_t* dsm, const char* name, void* pointer, size_t bytes);
+/* The same, where `form` is any text for what the bytes mean, such as a type and a shape. It is FDSM_INVALID
+ * to give the name another while it is protected, or to have a value of another put back. */
+int fdsm_protect_as(fdsm_t* dsm, const char* name, void* pointer, size_t bytes, const char* form);
 /* For a file that is only appended to. Each checkpoint syncs it. fdsm_restore cuts it back to its length at
  * the checkpoint, or this call does if it comes later. Every rank that writes to it must call this first.
  * What it held before the job first kept it is never cut, and nor is a file that has been replaced. */

@@ -307,6 +307,15 @@ class Block {
       static_assert(std::ranges::borrowed_range<Data>, "a temporary cannot be protected");
       static_assert(std::is_trivially_copyable_v<std::ranges::range_value_t<Data>>);
       const std::span all{std::ranges::data(data), std::ranges::size(data)};
+      // A plain object that holds its elements may have other members too.
+      if constexpr (std::is_trivially_copyable_v<std::remove_cvref_t<Data>> &&
+                    !std::ranges::borrowed_range<std::remove_cvref_t<Data>> &&
+                    !std::is_const_v<std::remove_reference_t<Data>>) {
+        const void* const first = all.data();
+        const std::less_equal<const void*> precedes;
+        if (precedes(std::addressof(data), first) && !precedes(std::addressof(data) + 1, first))
+          return protect(name, static_cast<void*>(std::addressof(data)), sizeof data);
+      }
       // An empty vector's null pointer would end the protection.
       protect(name, all.empty() ? static_cast<void*>(this) : all.data(), all.size_bytes());
     } else {

@@ -189,6 +189,12 @@ module fdsm_c
       integer(c_int), value :: type, dimensions
       type(fdsm_array_t), intent(out) :: entry
     end function
+    integer(c_int) function fdsm_protect_as(dsm, name, pointer, bytes, form) bind(c)
+      import
+      type(c_ptr), value :: dsm, pointer
+      character(kind=c_char), intent(in) :: name(*), form(*)
+      integer(c_size_t), value :: bytes
+    end function
     integer(c_int) function fdsm_protect(dsm, name, pointer, bytes) bind(c)
       import
       type(c_ptr), value :: dsm, pointer

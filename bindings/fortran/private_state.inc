@@ -10,10 +10,14 @@ subroutine protect_any(dsm, name, variable, bytes, stat)
   integer(int8), target, save :: nothing
   type(array_layout) :: layout
   integer(int64) :: length
+  character(400) :: form
+  form = ''
   if (.not. lay_out_variable(variable, layout, stat)) return
   if (.not. present(bytes)) then
     if (.not. has_size(layout, stat)) return
     length = product(layout%extents) * layout%element_bytes
+    if (rank(variable) > 0) write (form, '(i0, "-byte elements in a shape of ", *(i0, :, " by "))') &
+      layout%element_bytes, layout%extents(:rank(variable))
   else
     length = -1
     select type (bytes)
@@ -29,7 +33,7 @@ subroutine protect_any(dsm, name, variable, bytes, stat)
     call refuse("variable '"//trim(name)//"' is a section with gaps; protect the whole array", stat)
   else
     if (length == 0) layout%first = c_loc(nothing)
-    call check(fdsm_protect(dsm%handle, trim(name)//c_null_char, layout%first, length), stat)
+    call check(fdsm_protect_as(dsm%handle, trim(name)//c_null_char, layout%first, length, trim(form)//c_null_char), stat)
   end if
 end subroutine
 

@@ -7,16 +7,18 @@ logical function lay_out_variable(x, layout, stat) result(known)
   type(array_layout), intent(out) :: layout
   integer, intent(out), optional :: stat
   type(gfortran_class) :: own
+  integer, parameter :: wide = max(selected_char_kind('ISO_10646'), kind('a'))
   known = .true.
   call lay_out(x, layout)
   layout = array_layout(layout%first, layout%element_bytes, layout%extents, layout%strides)
   if (.not. is_gfortran) return
   if (rank(x) == 0) then
     layout%element_bytes = storage_size(x) / 8
-    if (.not. has_type_of(x, 'a')) return
+    if (.not. (has_type_of(x, 'a') .or. has_type_of(x, wide_'a'))) return
     ! A substring's descriptor has the length of the whole.
     own = own_class(x)
     layout%element_bytes = own%length
+    if (has_type_of(x, wide_'a')) layout%element_bytes = own%length * storage_size(wide_'a') / 8
   else if (all(layout%extents /= 0)) then
     ! p%x comes as p, z%im as z, and after `field => p%y`, field(2:) at a wrong address but otherwise like field.
     own = own_class(x)
@@ -49,7 +51,7 @@ type(c_ptr) function address_of(x)
   address_of = c_loc(x)
 end function
 
-logical function has_type_of(x, sample)
+pure logical function has_type_of(x, sample)
   class(*), intent(in) :: x(..), sample
   has_type_of = same_type_as(x, sample)
 end function

@@ -95,6 +95,10 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
           [&](const call::Spread& spread) { inquiries_.start(id, spread); },
           [&](const call::Flush& flush) { flushes_.start(id, flush); },
           [&](const call::Stocktake& stocktake) { stocktaking_.start(id, stocktake); },
+          [&](const call::Keeps& keeps) {
+            if (process.attempt == context_.attempt) custody_.note(process.rank, pending.process, keeps);
+            finish(id, {});
+          },
           [&](const call::Patience& patience) {
             process.patient = patience.as_the_job;
             finish(id, {});
@@ -213,6 +217,7 @@ bool Processes::advance() {
   checkpoints_.advance();
   follow_era();
   hold_back_the_absent();
+  let_own_sections_in();
   families_.advance();
   for (const ProcessId id : std::exchange(to_fence_, {})) {
     if (processes_.contains(id) && !processes_.at(id).fenced) fence_family(id, stores_undone);

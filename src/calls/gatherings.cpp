@@ -3,6 +3,11 @@
 #include "collective/tally.h"
 
 namespace fdsm {
+namespace {
+
+constexpr int leases_without_own_sections = 8;
+
+}  // namespace
 
 void Processes::reach_barrier(CallId id, ProcessId caller, call::Barrier barrier) {
   const Process& process = processes_.at(caller);
@@ -71,10 +76,18 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
   if (locked && (process.attempt == 0 || made.occasion == Occasion::call))
     return finish(id, refusal("this process holds a lock"));
   if (process.attempt != 0) {
+    const bool restores = purpose.kind == Purpose::Kind::restore;
+    const auto amiss =
+        restores || repeats ? std::nullopt : custody_.before_checkpoint(process.rank, made.process);
+    if (amiss && made.occasion == Occasion::call) return finish(id, refusal(*amiss));
     const bool was_counted = attendance_.purpose_of(process.rank).has_value();
     if (!take_seat(id, caller, {purpose})) return;
-    if (!repeats && (locked || made.occasion == Occasion::step_unprepared))
-      checkpoints_.veto(locked ? Checkpoints::Veto::lock : Checkpoints::Veto::unprepared);
+    if (restores)
+      custody_.note_restore(
+          [&](ProcessId handle) { return !processes_.contains(handle) || processes_.at(handle).gone; });
+    if (!repeats && (locked || amiss || made.occasion == Occasion::step_unprepared))
+      checkpoints_.veto(locked ? Checkpoints::Veto::lock : Checkpoints::Veto::unprepared, amiss);
+    own_sections_from_[process.rank] = context_.now + leases_without_own_sections * context_.settings.lease;
     if (!was_counted) checkpoints_.note_copies(made.copies);
     note_absence(caller, false);
     return go_to_meeting();
@@ -160,9 +173,35 @@ void Processes::thawed() {
   locks_.ask_again();
 }
 
+// Another rank may need such a section in order to come. So in time they count as those of the rank's other
+// processes, unless the call has timed out: then they may be of the next step.
+bool Processes::puts_own_sections_off(ProcessId id) const {
+  const Process& process = processes_.at(id);
+  const auto from = own_sections_from_.find(process.rank);
+  return takes_checkpoint(id) && (process.attempt == 0 || absent_.contains(process.rank) ||
+                                  from == own_sections_from_.end() || from->second != Time{});
+}
+
+void Processes::let_own_sections_in() {
+  for (auto& [rank, from] : own_sections_from_) {
+    if (from == Time{} || context_.now < from) continue;
+    from = {};
+    locks_.ask_again();
+  }
+}
+
+bool Processes::section_sleeps_since(Time since) const {
+  return std::ranges::any_of(calls_, [&](const auto& entry) {
+    const Pending& made = *entry.second;
+    if (made.since > since || processes_.at(made.process).attempt != context_.attempt) return false;
+    if (const auto* lock = std::get_if<call::Lock>(&made.call)) return in_section(made.process, lock->thread);
+    return std::holds_alternative<call::Wait>(made.call) && in_section(made.process);
+  });
+}
+
 bool Processes::puts_sections_off(ProcessId id, std::uint32_t thread) const {
   const Process& process = processes_.at(id);
-  if (takes_checkpoint(id)) return true;
+  if (puts_own_sections_off(id) && !in_section(id, thread)) return true;
   // A nested lock is part of a section that has begun, on whichever handle.
   if (process.attempt != 0 && checkpoints_.awaits_sections()) return !in_section(id, thread);
   return (coherence_.local().frozen() || process.held) && !in_section(id);

@@ -100,7 +100,7 @@ void LockTables::free_all(Table& table, const Rewind& restore) {
   // Unless the block had changed hands by then, the checkpoint was that of the job that had it at the grant.
   const bool jobs_own = restore.changes <= table.block_changes;
   const auto uncut = [&](const auto& entry) {
-    return jobs_own && !entry.second.cuttable && !entry.second.repaired;
+    return jobs_own && !entry.second.cuttable && !entry.second.repaired && !entry.second.after_death;
   };
   table.changed = std::erase_if(table.holders, uncut) != 0;
   for (auto& [id, holder] : table.holders) {
@@ -148,6 +148,7 @@ void LockTables::handle(Table& table, Peer from, const msg::LockRequest& request
     line.insert(std::ranges::upper_bound(line, waiter.since, {}, &Waiter::since), waiter);
   };
 
+  table.interval = std::max(table.interval, request.interval);
   if (!holds) leave_line();
   if (request.kind == Ask::acquire || request.kind == Ask::reclaim) {
     if (holds) {
@@ -282,7 +283,8 @@ void LockTables::save(PageId page, Table& table) {
     const Rewind& last = tenancies_.find(context_.layout.shard_of(page))->view.rewind;
     table.restore = last.number;
     // Zero stands for a table of an earlier format. The first checkpoint's number is two.
-    table.version.interval = std::max({table.version.interval, context_.era.checkpoint, last.checkpoint, 1U});
+    table.version.interval =
+        std::max({table.version.interval, table.interval, context_.era.checkpoint, last.checkpoint, 1U});
   }
   Body body = encode(table);
   context_.expect_input(saver_.usual_wait());

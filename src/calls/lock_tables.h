@@ -54,6 +54,7 @@ class LockTables final : public Occupant {
   struct Table {
     Generation generation{};
     Version version;
+    std::uint32_t interval = 0;  ///< The latest of its requests', so that it is cut with the block.
     bool loaded = false;
     bool busy = false;
     bool changed = false;

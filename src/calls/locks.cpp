@@ -67,7 +67,8 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
                 msg::LockRequest{tenancy->view.generation, ticket.ask, ticket.name, number,
                                  context_.now - ticket.asked_at, std::exchange(ticket.section, {}),
                                  ticket.ask == Ask::acquire && ticket.name.space == LockSpace::program &&
-                                     users_.yields(ticket.process, ticket.thread)});
+                                     users_.yields(ticket.process, ticket.thread),
+                                 context_.interval(tenancy->view)});
   }
   if (ticket.ask != Ask::acquire || !ticket.confirmed || !tenancies_.leased(shard_of(ticket))) return;
   INVARIANT(ticket.call && tenancy->writer,

@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
+#include "calls/custody.h"
 #include "calls/families.h"
 #include "calls/inquiries.h"
 #include "calls/leftovers.h"
@@ -182,6 +183,9 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] std::optional<Purpose> open_call_of(std::uint32_t rank) const;
   void note_absence(ProcessId id, bool absent);
   void hold_back_the_absent();
+  [[nodiscard]] bool puts_own_sections_off(ProcessId id) const;
+  void let_own_sections_in();
+  [[nodiscard]] bool section_sleeps_since(Time since) const override;
   [[nodiscard]] bool advised_to_stay(ProcessId id, Process& process);
 
   // processes.cpp
@@ -234,6 +238,9 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   std::set<ProcessId> to_fence_;
   /// Ranks that have timed out in a checkpoint or a restore that is not over.
   std::set<std::uint32_t> absent_;
+  /// When each rank that is in a checkpoint lets its own process begin sections again. Zero once it has.
+  std::map<std::uint32_t, Time> own_sections_from_;
+  Custody custody_;
   bool holds_some_back_ = false;
   Era era_;
   std::uint32_t lost_stores_of_ = 0;  ///< The highest such attempt.

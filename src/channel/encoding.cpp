@@ -129,8 +129,10 @@ Request encode_call(const Call& call, Channel::Payload& payload) {
                                          .value = wait.value};
                         },
                         [&](const auto&) {
+                          const bool steps = std::holds_alternative<call::Step>(call);
                           return Request{.kind = kind_of(call),
-                                         .variety = raw(purpose_of(call).value_or(Purpose{}).kind),
+                                         .variety = raw(steps ? Purpose::Kind::step
+                                                              : purpose_of(call).value_or(Purpose{}).kind),
                                          .length = put(call, payload)};
                         },
                     },

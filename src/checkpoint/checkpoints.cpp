@@ -17,6 +17,10 @@ constexpr const char* not_taken =
 constexpr const char* overwritten =
     "no checkpoint was taken: the program has written to the block's end, where "
     "fdsm_protect and fdsm_keep_file keep another rank's data";
+constexpr const char* section_sleeps =
+    "a rank's process holds a lock, and has long waited for a word or another lock, perhaps for the end of "
+    "this call; "
+    "let its section end first";
 
 }  // namespace
 
@@ -41,6 +45,11 @@ void Checkpoints::begin(const Membership& membership) {
   part_ = static_cast<std::uint32_t>(std::distance(nodes.begin(), nodes.find(context_.self.node)));
   parts_ = static_cast<std::uint32_t>(nodes.size());
   pacer_.begin(membership, leads());
+}
+
+void Checkpoints::veto(Veto why, const std::optional<std::string>& cause) {
+  if (cause || next_veto_ == Veto::none) cause_of_veto_ = cause;
+  next_veto_ = std::max(next_veto_, why);
 }
 
 void Checkpoints::start(const Purpose& purpose) {
@@ -116,6 +125,7 @@ Task Checkpoints::take() {
   }
   if (objected()) {
     co_await quiesce();
+    if (!call_.going()) co_return;
     co_await call_.cut(saving);
     co_await meet();
   }
@@ -159,6 +169,7 @@ Task Checkpoints::hear_objections(bool& copies) {
   co_await meet(veto_ == Veto::lock);
   call_.answer = refusal(objected() ? "no checkpoint was taken: a rank holds a lock"
                                     : "no checkpoint was taken: another rank could not prepare for it");
+  if (veto_ != Veto::none && cause_of_veto_) call_.answer = refusal(*cause_of_veto_);
 }
 
 // A section that a rank's other process has begun must end first: a restore would free its lock, or bring
@@ -166,6 +177,8 @@ Task Checkpoints::hear_objections(bool& copies) {
 // way may be waiting for a new one, on any node. So they are let in again by turns, each twice as long as the
 // last.
 Task Checkpoints::quiesce() {
+  constexpr int leases_of_sleep = 12;
+  const Time began = context_.now;
   for (int turn = 0;; turn = std::min<int>(turn + 1, most_doublings_of_a_wait)) {
     const Duration patience = (1 << turn) * context_.lease_over(2);
     call_.enter(Phase::draining);
@@ -174,7 +187,9 @@ Task Checkpoints::quiesce() {
     if (!objected()) break;
     call_.enter(Phase::called);
     co_await await_sections(patience);
-    co_await meet();
+    const Time long_ago = context_.now - leases_of_sleep * context_.settings.lease;
+    co_await meet(began <= long_ago && users_.section_sleeps_since(long_ago));
+    if (objected()) co_return void(call_.answer = refusal(section_sleeps));
   }
   // Before the next meeting, or a faster rank's write could land on a dirty page and carry its stores away.
   call_.enter(Phase::frozen);
@@ -243,6 +258,7 @@ Task Checkpoints::restore() {
   co_await meet();
   if (!call_.going()) co_return;
   co_await quiesce();
+  if (!call_.going()) co_return;
   // Sent again after the restore, it would be applied a second time.
   while (users_.ranks_writes_under_way()) co_await call_.pause();
   co_await meet();

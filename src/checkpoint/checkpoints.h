@@ -25,7 +25,8 @@ class Checkpoints {
   void begin(const Membership& membership);
   /// The checkpoint to which a rank is coming is to be refused for all.
   enum class Veto : std::uint8_t { none, unprepared, lock };
-  void veto(Veto why) { next_veto_ = std::max(next_veto_, why); }
+  /// This node's ranks are told the `cause`, if there is one.
+  void veto(Veto why, const std::optional<std::string>& cause);
   using Copies = call::Checkpoint::Copies;
   void note_copies(Copies copies) { next_copies_ = std::max(next_copies_, copies); }
   /// All this node's ranks have come, with the same purpose.
@@ -68,7 +69,7 @@ class Checkpoints {
   Task await_check();
   /// Refuses the call on every node if any has a veto, and tells whether any has copies.
   Task hear_objections(bool& copies);
-  /// Freezes this node once no section is left on any.
+  /// Freezes this node once no section is left on any. Refuses the call on all if one seems to wait for it.
   Task quiesce();
   Task await_sections(Duration patience);
   /// For when all have cut. Returns once the ranks may go on, and so never if the leader `stops` the run.
@@ -102,6 +103,7 @@ class Checkpoints {
   Purpose purpose_;
   Veto veto_ = Veto::none;
   Veto next_veto_ = Veto::none;
+  std::optional<std::string> cause_of_veto_;
   Copies copies_ = Copies::none;
   Copies next_copies_ = Copies::none;
   std::optional<Answer> question_;

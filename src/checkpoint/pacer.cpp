@@ -31,7 +31,8 @@ void Pacer::begin(const Membership& membership, bool leads) {
             .cadence = membership.cadence,
             .up_since = context_.now - membership.cadence.uptime,
             .cut_at = context_.now,
-            .polled_at = context_.now};
+            .polled_at = context_.now,
+            .stepped_at = context_.now};
 }
 
 void Pacer::ask(std::uint32_t rank, ProcessId process) {
@@ -136,8 +137,10 @@ bool Pacer::vote(bool under_way) {
       slowest > state_.own_slowest || slowest >= state_.horizon || (state_.stopping && !wants_one());
   if (!has_news && !choosing() && since_last_poll < state_.cadence.slack() / 2) return false;
 
-  const bool time_is_up =
-      !under_way && context_.now - state_.cut_at >= state_.cadence.gap(context_.now - state_.up_since);
+  const Duration step = std::max(state_.step, context_.now - state_.stepped_at);
+  const Duration gap =
+      std::min(state_.cadence.gap(context_.now - state_.up_since), state_.cadence.longest_gap(step));
+  const bool time_is_up = !under_way && context_.now - state_.cut_at >= gap;
   const bool gap_is_over = state_.leads && !wants_one() && !choosing() && (time_is_up || state_.stopping);
   const Vote ours{.behind = -static_cast<std::int64_t>(slowest),
                   .ahead = static_cast<std::int64_t>(fastest),
@@ -168,6 +171,9 @@ void Pacer::count(const Tally& whole) {
   }
   const auto slowest = static_cast<std::uint64_t>(-all.behind);
   const auto progress = static_cast<double>(slowest - std::exchange(state_.slowest, slowest));
+  if (progress > 0)
+    state_.step =
+        (context_.now - std::exchange(state_.stepped_at, context_.now)) / static_cast<std::int64_t>(progress);
   const double to_a_period = static_cast<double>(period().count()) /
                              static_cast<double>(std::max<std::int64_t>(all.since_last_poll, 1));
   state_.horizon =

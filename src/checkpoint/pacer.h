@@ -68,6 +68,8 @@ class Pacer {
     std::optional<std::uint64_t> last_ordinary;  ///< Before the `wanted` checkpoint, once that is chosen.
     bool polling = false;
     Time polled_at{};
+    Time stepped_at{};  ///< When a poll last showed that the slowest rank had got on.
+    Duration step{};    ///< How long each of those steps took.
     Time next_look{};
     Time held_since = never;  ///< A rank has waited for this poll since then.
   };

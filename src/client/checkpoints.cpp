@@ -89,9 +89,11 @@ int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {
   if (call.failure) occasion = Occasion::step_unprepared;
   vouching::vouch(vouching::Occasion::checkpoint);
   return as_one_call(&self, [&](Attachment&) {
-    return see_out(
-        self, call,
-        ask_node(self, {.purpose = call.purpose, .occasion = occasion, .copies = copies_of(call)}));
+    return see_out(self, call,
+                   ask_node(self, {.purpose = call.purpose,
+                                   .occasion = occasion,
+                                   .copies = copies_of(call),
+                                   .process = process_name()}));
   });
 }
 
@@ -186,6 +188,7 @@ int fdsm_step(fdsm_t* dsm, uint64_t step) {
     if (code == FDSM_OK && due)
       code = fdsm::checkpoint(dsm, Purpose::Kind::checkpoint_start, step,
                               is_preparing() ? Occasion::call : Occasion::step);
+    if (code == FDSM_OK && !due) code = self.private_state.pass(step);
     if (code == FDSM_INVALID) self.steps.note_refusal();
     return code;
   });

@@ -33,6 +33,7 @@ int join_with(const std::optional<job::Ticket>& ticket, bool checks_environment,
   joined->rank = static_cast<int>(joined->participant.rank());
   joined->ranks = static_cast<int>(joined->participant.ranks());
   joined->in_job = joined->participant.in_job();
+  joined->program_digest = joined->participant.program_digest();
   joined->loads_copy = joined->participant.loads_copy();
   joined->came_during_load = !joined->in_job && self.link->era().value_or(Era{}).block.now == Block::loading;
   self.place = std::move(joined);

@@ -40,6 +40,8 @@ struct Cadence {
     const Seconds allowed = std::max<Seconds>(max_lost / 2 - slack() - cost, {});
     return std::chrono::duration_cast<Duration>(std::min(wanted, allowed));
   }
+  /// A quick rank may have passed the step that the slowest is in, so the checkpoint may be two steps away.
+  [[nodiscard]] Duration longest_gap(Duration step) const { return max_lost - slack() - cost - 2 * step; }
   /// How late the end of a gap may be noticed.
   [[nodiscard]] Duration slack() const { return std::min<Duration>(max_lost / 16, std::chrono::seconds{1}); }
 

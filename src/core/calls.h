@@ -124,7 +124,8 @@ struct Checkpoint {
   bool anew = false;       ///< Outside a job, it must not be taken for the repeat of one that was given up.
   Occasion occasion = Occasion::call;
   Copies copies = Copies::none;
-  std::uint32_t checks = 0;  ///< So far. Outside a job, each is given twice the time of the one before.
+  std::uint64_t process = 0;  ///< As in Keeps.
+  std::uint32_t checks = 0;   ///< So far. Outside a job, each is given twice the time of the one before.
 };
 /// For a rank that has no credit for its next step: see Pacer. Answers with what that step is.
 struct Step {
@@ -187,13 +188,18 @@ struct Stocktake {
 struct Patience {
   bool as_the_job = false;
 };
+/// A rank's process protects a variable, or keeps a file.
+struct Keeps {
+  std::uint64_t process = 0;  ///< Its own name for itself.
+  std::string what;
+};
 
 }  // namespace call
 
 using Call = std::variant<call::Read, call::Modify, call::Wait, call::Sync, call::Lock, call::Unlock,
                           call::Barrier, call::Checkpoint, call::AwaitCommit, call::ReadPinned, call::Restore,
                           call::Where, call::Survey, call::Spread, call::Stocktake, call::Flush, call::Step,
-                          call::Patience, call::Declare, call::Beats>;
+                          call::Patience, call::Declare, call::Beats, call::Keeps>;
 
 /// In the order of the C API's codes.
 enum class Outcome : std::uint8_t { ok, invalid, unavailable, unknown, fenced, holder_died };

@@ -32,6 +32,7 @@ class Participant {
   [[nodiscard]] bool in_job() const { return ticket_.has_value(); }
   [[nodiscard]] std::uint32_t rank() const { return ticket_ ? ticket_->rank : 0; }
   [[nodiscard]] std::uint32_t ranks() const { return ranks_; }
+  [[nodiscard]] std::uint64_t program_digest() const { return program_digest_; }
   /// See JobRecord::filling.
   [[nodiscard]] bool loads_copy() const { return loads_copy_; }
 
@@ -55,6 +56,7 @@ class Participant {
   bool loads_copy_ = false;
   std::optional<Ticket> ticket_;
   std::uint32_t ranks_ = 1;
+  std::uint64_t program_digest_ = 0;
 };
 
 }  // namespace fdsm::job

@@ -455,6 +455,57 @@ TEST_F(Gathering, AfterATimeoutBothALockAndAStoreWaitAndTheCallCanBeRepeated) {
   EXPECT_EQ(story.load(*ranks[1]), 0U);
 }
 
+TEST_F(Gathering, ASectionOfTheCallersOwnProcessIsLetInWhileAnotherRankStaysAway) {
+  constexpr LockName name{LockSpace::program, 7};
+  start({0, 1});
+  const auto first = story.begin(ranks[0]->call(checkpoint(1)));
+  story.wait(10ms);
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{name}), 20 * Story::lease), Outcome::ok);
+  ASSERT_TRUE(story.store(*ranks[0], 1));
+  story.begin(ranks[1]->call(checkpoint(1)));
+  story.wait(200ms);
+  ASSERT_TRUE(story.store(*ranks[0], 2));
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{name})), Outcome::ok);
+  ASSERT_EQ(story.outcome(first), Outcome::ok);
+  story.wait(10ms);
+  EXPECT_EQ(story.all_call(ranks, restore(), 10s), 1U);
+  EXPECT_EQ(story.load(*ranks[1]), 2U);
+}
+
+TEST_F(Gathering, ASectionThatWorksIsWaitedForAndOneThatSleepsRefusesTheCall) {
+  start({0, 1});
+  Process& worker = worker_of(0);
+  ASSERT_EQ(story.outcome(worker.call(call::Lock{{LockSpace::program, 7}})), Outcome::ok);
+  const auto first = story.begin(ranks[0]->call(checkpoint(1)));
+  const auto second = story.begin(ranks[1]->call(checkpoint(1)));
+  story.wait(20 * Story::lease);
+  ASSERT_FALSE(first->has_value());
+  story.begin(worker.call(call::Wait{.value = UINT64_MAX}));
+  EXPECT_EQ(story.outcome(first, 60 * Story::lease), Outcome::invalid);
+  EXPECT_EQ(story.outcome(second), Outcome::invalid);
+  story.begin(ranks[0]->call(restore()));
+  EXPECT_EQ(story.outcome(ranks[1]->call(restore()), 60 * Story::lease), Outcome::invalid);
+}
+
+TEST_F(Gathering, AMendingAfterAnOverlappedCheckpointsStartIsNotInItsLockTable) {
+  constexpr LockName name{LockSpace::program, 7};
+  Process& dying = story.attach(story.bystanders()[0]);
+  ASSERT_EQ(story.outcome(dying.call(call::Lock{name})), Outcome::ok);
+  dying.kill();
+  start({0, 1});
+  ASSERT_TRUE(story.store(*ranks[1], 1));
+  const NodeId slow = ranks[1]->machine().id();
+  story.lose([slow](NodeId from, NodeId, const Batch& batch) {
+    return from == slow && carries<msg::Save>(batch);
+  });
+  ASSERT_TRUE(story.all_call(ranks, start_checkpoint(1), 10s).has_value());
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{name})), Outcome::holder_died);
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{name})), Outcome::ok);
+  story.lose_nothing();
+  ASSERT_EQ(story.all_call(ranks, restore(), 10s), 1U);
+  EXPECT_EQ(story.outcome(ranks[0]->call(call::Lock{name})), Outcome::holder_died);
+}
+
 TEST_F(Gathering, ACheckpointOutsideAJobDelaysItsNodesWritesByOneFailureOnlyOnce) {
   for (Duration phase{}; phase < Story::lease / 5; phase += 30ms) {
     JobStory small{5, Settings{}.resident_limit, 16};

@@ -93,6 +93,14 @@ TEST(Pacing, AndWhenOneRankIsAHundredTimesAsQuickAsAnother) {
   }
 }
 
+TEST(Pacing, AndWhenOnlyOneRanksStepsTakeAlmostHalfOfIt) {
+  PacedStory story{4s};
+  story.length = [](std::size_t rank) { return rank == 1 ? 1600ms : 1ms; };
+  story.run();
+  story.wait(30s);
+  EXPECT_LE(story.longest_gap(), 4s);
+}
+
 TEST(Pacing, AndWhenTheRankThatLagsIsTheOneToSlowDown) {
   PacedStory story{1min};
   const Time change = story.now() + 10s;

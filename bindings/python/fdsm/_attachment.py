@@ -20,6 +20,7 @@ from ._errors import check
 from ._interrupts import call_interruptibly
 from ._kept_files import KeptFiles
 from ._library import c
+from ._protected import Protected
 
 
 class Attachment:
@@ -30,7 +31,7 @@ class Attachment:
         self._pid = os.getpid()
         self._base: int | None = None
         self.callbacks = Callbacks(handle)
-        self.protected: dict[str, NDArray[Any]] = {}
+        self.protected = Protected()
         self.kept_files = KeptFiles()
         self.flush_kept_files = self.callbacks.for_c(self.kept_files.flush)
 

@@ -22,6 +22,7 @@ from ._callbacks import raising_theirs
 from ._errors import Invalid, NotFound, Unavailable, Unknown, check
 from ._library import ArrayEntry, c
 from ._lock import Lock
+from ._protected import REFERENCES_TO_TEMPORARY, as_array, form_of
 from ._tiles import Box, Numbers, Tile, Where, ask_for_cells, release, tiling_of
 
 _DETACH_LIMIT_MS = 1000
@@ -344,28 +345,23 @@ class Block:
         if not callable(function):
             raise Invalid(f"before_checkpoint takes a function, not {type(function).__name__}")
         self._open.callbacks.add(function)
+        self._open.protected.check_after(self._open.callbacks)
 
     def protect(self, name: str, data: NDArray[Any] | bytearray | memoryview) -> None:
         """Makes a private array, or any writable buffer, a part of this rank's checkpoints.
 
         restore() puts it back, or this call does if it comes later. Change it in place, as by `u[...] = new`,
-        or protect the new array under the same name.
+        or protect the new array under the same name, with the same type, shape and order.
         """
-        try:
-            array = np.asarray(data if isinstance(data, np.ndarray) else memoryview(data))
-        except TypeError:
-            raise Invalid(f"protect takes a NumPy array or a buffer, not {type(data).__name__}") from None
-        if isinstance(data, np.ma.MaskedArray):
-            raise Invalid("protect a masked array's data and mask under a name each")
-        if not (array.flags.writeable and array.flags.forc) or array.dtype.hasobject:
-            raise Invalid("protect works in place, on a writable and contiguous array that holds no objects")
-        self._open.call(c.fdsm_protect, text(name), array.ctypes.data, array.nbytes)
-        self._open.protected[name] = array
+        is_temporary = sys.getrefcount(data) <= REFERENCES_TO_TEMPORARY and getattr(data, "base", 0) is None
+        array = as_array(data)
+        self._open.call(c.fdsm_protect_as, text(name), array.ctypes.data, array.nbytes, text(form_of(array)))
+        self._open.protected.add(name, array, is_temporary, self._open.callbacks)
 
     def unprotect(self, name: str) -> None:
         """Leaves it out of later checkpoints. The name can then be protected with another size."""
         self._open.call(c.fdsm_protect, text(name), None, 0)
-        self._open.protected.pop(name, None)
+        self._open.protected.remove(name)
 
     def keep_file(self, path: str | os.PathLike[str]) -> None:
         """Checkpoints flush and sync this appended file. restore() cuts it back, or this call, if later."""
@@ -375,6 +371,7 @@ class Block:
 
     def restore(self) -> int:
         """Puts the block back to the last checkpoint and returns its step. With none, takes one as step 0."""
+        self._open.protected.check()
         with raising_theirs():
             return self._word(c.fdsm_restore)
 

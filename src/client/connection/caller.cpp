@@ -24,6 +24,8 @@ constexpr Duration first_in_line_poll = 200us;
 constexpr Duration slotless_poll = 20ms;
 // How long a call that has timed out waits to hear from its node whether anything happened.
 constexpr Duration cancel_grace = 200ms;
+constexpr Duration first_errand = 20ms;
+constexpr Duration between_errands = 200us;
 constexpr Duration shortest_turn = 100ms;
 constexpr Duration longest_turn = 2s;
 // Requests of a long call that are posted before the node is first woken for them.
@@ -42,6 +44,7 @@ constexpr std::size_t slots_of(Caller::Pool pool) {
   return Channel::slot_count - (raw(Caller::Pool::all) - raw(pool)) * slots_a_pool;
 }
 
+constinit std::atomic<bool (*)()> errand_in_waits{nullptr};
 constinit std::atomic<std::uint64_t> changes_of_process{0};
 constinit thread_local std::uint64_t changes_of_thread = 0;
 constinit thread_local std::uint64_t abandoned_by_thread = 0;
@@ -259,6 +262,8 @@ void Caller::note_change() {
 
 Caller::Changes Caller::changes() { return {changes_of_process, changes_of_thread}; }
 
+void Caller::while_ranks_are_awaited(bool (*errand)()) { errand_in_waits = errand; }
+
 std::uint64_t Caller::abandoned() { return abandoned_by_thread; }
 
 void Caller::post(std::size_t slot, std::size_t index, const Request& request) {
@@ -304,7 +309,16 @@ void Caller::release() {
 
 void Caller::wait_for_answer(Slot& slot, Kind kind) {
   const auto answered = [&] { return slot.state.load(std::memory_order_relaxed) == State::answered; };
-  const auto go_to_sleep = [&] { (void)sleep(slot, deadline_, true); };
+  const auto go_to_sleep = [&] {
+    const bool for_ranks = kind == Kind::collective ||
+                           (kind == Kind::inquiry && slot.request.variety == raw(Purpose::Kind::step));
+    if (const auto errand = for_ranks ? errand_in_waits.load() : nullptr) {
+      Duration pause = first_errand;
+      while (!sleep(slot, std::min(deadline_, boot_time() + pause), true) && errand() && can_spare({}))
+        pause = between_errands;
+    }
+    (void)sleep(slot, deadline_, true);
+  };
   ring();
   // While a rank waits for others, its node protects and discards its pages. Each of those must interrupt a
   // thread that is running, which costs more than the one wake-up that spinning would save.

@@ -119,6 +119,8 @@ class Caller {
   static void note_change();
   /// How many requests this thread has given up with no word from the node.
   [[nodiscard]] static std::uint64_t abandoned();
+  /// A long wait for other ranks calls this often, for as long as it gives true.
+  static void while_ranks_are_awaited(bool (*errand)());
   /// For a wait outside the channel: `ok` while there is time and the node is there, else why not.
   [[nodiscard]] Outcome standing();
   /// Whether such a wait would leave time for a request.

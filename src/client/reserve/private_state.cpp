@@ -62,14 +62,21 @@ int PrivateState::with_store(Attachment& self, const Use& use) {
   return !used ? arrays::report(used.error()) : !written ? arrays::report(written.error()) : FDSM_OK;
 }
 
-int PrivateState::protect(Attachment& self, const std::string& name, std::span<std::byte> memory) {
+int PrivateState::tell_node(Attachment& self, const std::string& what) {
+  constexpr std::size_t longest = 2000;
+  if (!self.place->in_job) return FDSM_OK;
+  const auto whole = Caller::Whole::to_the_end(*self.link);
+  return raw(self.link->call(call::Keeps{process_name(), what.substr(0, longest)}).outcome);
+}
+
+int PrivateState::protect(Attachment& self, const std::string& name, const Variables::Given& variable) {
   const std::lock_guard lock{mutex_};
-  const Variables::Variable variable{memory, &self};
   if (variables_.has(name)) {
     const auto moved =
         variables_.check_own(name, self).and_then([&] { return variables_.move(name, variable); });
     return moved ? FDSM_OK : arrays::report(moved.error());
   }
+  if (const int code = tell_node(self, "variable '" + name + "'"); code != FDSM_OK) return code;
   // Without a mapping, as under Valgrind, each checkpoint waits for its pages to be saved.
   if (void* base = nullptr; Mapping::current() == nullptr) (void)fdsm_map(&self, &base);
   if (stage_ != Stage::restored) return variables_.add_early(name, variable), FDSM_OK;
@@ -82,9 +89,8 @@ int PrivateState::protect(Attachment& self, const std::string& name, std::span<s
 int PrivateState::release(Attachment& self, const std::string& name) {
   const std::lock_guard lock{mutex_};
   if (const auto own = variables_.check_own(name, self); !own) return arrays::report(own.error());
-  variables_.end(name);
   if (stage_ == Stage::registering || stage_ == Stage::refused) return variables_.withdraw(name), FDSM_OK;
-  return with_store(self, [&](RankStore& store) { return variables_.drop(store, name); });
+  return with_store(self, [&](RankStore& store) { return variables_.end(store, name); });
 }
 
 int PrivateState::put_files_back(Attachment& self, std::span<KeptFile> files) {
@@ -107,6 +113,7 @@ int PrivateState::keep_file(Attachment& self, KeptFile file) {
   const std::lock_guard lock{mutex_};
   if (const auto kept = handles_of_files_.find(file.path()); kept != handles_of_files_.end())
     return kept->second.insert(&self), FDSM_OK;
+  if (const int code = tell_node(self, file.path()); code != FDSM_OK) return code;
   if (const Result<> ready = writer_guard::begin(*self.link).and_then(flushing::flush_streams); !ready)
     return fail(Outcome::invalid, ready.error().message);
   if (stage_ == Stage::restored) {
@@ -141,9 +148,18 @@ bool PrivateState::empty() {
   return variables_.empty() && files_.empty();
 }
 
+int PrivateState::pass(std::optional<std::uint64_t> step) {
+  const std::lock_guard lock{mutex_};
+  if (step) variables_.note_step(*step);
+  const auto sound = variables_.check_none_renamed();
+  return sound ? FDSM_OK : arrays::report(sound.error());
+}
+
 int PrivateState::before_checkpoint(bool& any) {
   const std::lock_guard lock{mutex_};
   if (stage_ == Stage::refused) return refuse_unrestored();
+  const auto sound = variables_.check_none_freed().and_then([&] { return variables_.check_none_renamed(); });
+  if (!sound) return arrays::report(sound.error());
   if (stage_ == Stage::registering) stage_ = Stage::checkpointed;
   any = takes_any();
   return FDSM_OK;
@@ -193,7 +209,7 @@ int PrivateState::before_restore() {
 }
 
 void PrivateState::note_restore(Attachment& self, std::uint64_t step) {
-  variables_.note_restore(step);
+  variables_.note_restore(step, self.place->program_digest);
   past_.restored_step = step;
   past_.as_rank = self.place->in_job;
   past_.values_are_unmarked = true;
@@ -206,7 +222,7 @@ void PrivateState::note_restore(Attachment& self, std::uint64_t step) {
 int PrivateState::put_all_back(Attachment& self, std::uint64_t step) {
   const std::lock_guard lock{mutex_};
   note_restore(self, step);
-  const auto put_variables_back = [&](RankStore& store) { return variables_.put_all_back(store, step); };
+  const auto put_variables_back = [&](RankStore& store) { return variables_.put_all_back(store); };
   int code = variables_.empty() ? FDSM_OK : with_store(self, put_variables_back);
   if (code == FDSM_OK) code = put_files_back(self, files_);
   stage_ = code == FDSM_OK ? Stage::restored : Stage::refused;
@@ -218,6 +234,10 @@ int PrivateState::put_all_back(Attachment& self, std::uint64_t step) {
 using namespace fdsm;
 
 int fdsm_protect(fdsm_t* dsm, const char* name, void* pointer, size_t bytes) {
+  return fdsm_protect_as(dsm, name, pointer, bytes, nullptr);
+}
+
+int fdsm_protect_as(fdsm_t* dsm, const char* name, void* pointer, size_t bytes, const char* form) {
   return with_attachment(dsm, [&](Attachment& self) -> int {
     if (name == nullptr || (pointer == nullptr && bytes != 0)) return given_null("fdsm_protect");
     if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
@@ -234,6 +254,7 @@ int fdsm_protect(fdsm_t* dsm, const char* name, void* pointer, size_t bytes) {
     }
     if (overlaps_block(reinterpret_cast<std::uintptr_t>(pointer), bytes))
       return fail(Outcome::invalid, label + " lies in the block, which every checkpoint keeps already");
-    return self.private_state.protect(self, name, {static_cast<std::byte*>(pointer), bytes});
+    return self.private_state.protect(
+        self, name, {{static_cast<std::byte*>(pointer), bytes}, form != nullptr ? form : "", &self});
   });
 }

@@ -18,7 +18,7 @@ class PrivateState {
  public:
   [[nodiscard]] static PrivateState& of(const ClusterName& cluster);
 
-  [[nodiscard]] int protect(Attachment& self, const std::string& name, std::span<std::byte> memory);
+  [[nodiscard]] int protect(Attachment& self, const std::string& name, const Variables::Given& variable);
   [[nodiscard]] int release(Attachment& self, const std::string& name);
   [[nodiscard]] int keep_file(Attachment& self, KeptFile file);
   [[nodiscard]] bool keeps_files();
@@ -27,6 +27,8 @@ class PrivateState {
 
   [[nodiscard]] bool empty();
 
+  /// At each step, also one with no checkpoint, and with none at the handle's end.
+  [[nodiscard]] int pass(std::optional<std::uint64_t> step);
   /// Tells whether take() may have anything to do.
   [[nodiscard]] int before_checkpoint(bool& any);
   enum class Taken : std::uint8_t { nothing, files, variables };
@@ -57,6 +59,8 @@ class PrivateState {
   using Use = std::function<arrays::Checked<void>(RankStore&)>;
 
   PrivateState(const ClusterName& cluster, PrivateState* older);
+  /// So that no other process of the rank takes a checkpoint without it.
+  [[nodiscard]] static int tell_node(Attachment& self, const std::string& what);
   [[nodiscard]] int with_store(Attachment& self, const Use& use);
   [[nodiscard]] int put_files_back(Attachment& self, std::span<KeptFile> files);
   /// Only a restore shows that these steps follow the ones at which the table's values were taken.

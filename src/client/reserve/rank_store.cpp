@@ -114,6 +114,14 @@ Checked<void> RankStore::put(std::string_view name, const void* from, std::uint6
       });
 }
 
+void RankStore::describe(std::string_view name, bool of_later_phase, std::uint16_t build,
+                         std::uint32_t form) {
+  Entry& entry = entries_.at(index_of(name));
+  entry.of_later_phase = of_later_phase ? 1 : 0;
+  entry.build = build;
+  entry.form = form;
+}
+
 Checked<void> RankStore::drop(std::string_view name) {
   const std::size_t index = index_of(name);
   if (index == entries_.size()) return {};

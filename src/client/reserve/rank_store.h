@@ -18,8 +18,13 @@ class RankStore {
     std::uint64_t at = 0;
     std::uint64_t bytes = 0;
     std::uint64_t checksum = 0;
-    std::uint64_t has_value = 0;
-    std::uint64_t step = 0;  ///< At which it was put.
+    std::uint8_t has_value = 0;
+    // These three are of a variable's value, and zero if unknown.
+    std::uint8_t of_later_phase =
+        0;                    ///< An earlier protection had its name, and it has changed since it began.
+    std::uint16_t build = 0;  ///< A digest of the program.
+    std::uint32_t form = 0;   ///< One of its type, shape and order.
+    std::uint64_t step = 0;   ///< At which it was put.
     /// The last step of the rank's own checkpoints since then, or `stale` once another's has been restored.
     std::uint64_t carried_to = 0;
   };
@@ -42,6 +47,7 @@ class RankStore {
   [[nodiscard]] arrays::Checked<void> make_room(std::span<const Wish> wishes);
   /// After make_room().
   [[nodiscard]] arrays::Checked<void> put(std::string_view name, const void* from, std::uint64_t step);
+  void describe(std::string_view name, bool of_later_phase, std::uint16_t build, std::uint32_t form);
   [[nodiscard]] arrays::Checked<void> drop(std::string_view name);
   /// Drops the value and keeps the name, which then has no room.
   [[nodiscard]] arrays::Checked<void> retire(std::string_view name);

@@ -1,5 +1,8 @@
 #include "client/reserve/variables.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include "client/connection/process.h"
 
 namespace fdsm {
@@ -31,6 +34,18 @@ Checked<void> check_taken_at(std::uint64_t step, const RankStore& store, const s
                         "'; to accept that, protect it after fdsm_restore, or else start over with --fresh");
 }
 
+std::uint64_t digest_of(std::span<const std::byte> bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+std::uint32_t digest_of_form(const std::string& form) {
+  return form.empty() ? 0 : static_cast<std::uint32_t>(XXH3_64bits(form.data(), form.size())) | 1;
+}
+
+Checked<void> refuse_size(const std::string& name, std::size_t bytes, std::size_t saved) {
+  return arrays::refuse("variable '" + name + "' has a size of " + std::to_string(bytes) + " bytes, and of " +
+                        std::to_string(saved) +
+                        " in the checkpoint; give it that size, or start over with --fresh");
+}
+
 }  // namespace
 
 std::set<std::string> Variables::names() const {
@@ -45,40 +60,107 @@ Checked<void> Variables::check_own(const std::string& name, const Attachment& ha
                         "' is protected through another handle of this process; give each a name of its own");
 }
 
-void Variables::add_early(const std::string& name, const Variable& variable) {
+Checked<void> Variables::check_none_freed() const {
+  for (const auto& [name, variable] : variables_) {
+    if (!variable.watch->freed()) continue;
+    return arrays::refuse(
+        "the memory of variable '" + name +
+        "' has been freed, as by an assignment to a whole Fortran allocatable; assign to its "
+        "elements, as in u(:) = ..., or protect it again after it moves, or end its protection");
+  }
+  return {};
+}
+
+Checked<void> Variables::check_none_renamed() const {
+  if (unclaimed_.empty()) return {};
+  const auto& [old, missing] = *unclaimed_.begin();
+  return arrays::refuse(
+      "the checkpoint lacks variable '" + missing + "', and has '" + old +
+      "' of another build, which this one has not protected; if they are the same, keep the old "
+      "name, and otherwise end the protection of '" +
+      missing + "' before you protect it");
+}
+
+Checked<void> Variables::check_phase(const std::string& name, const Variable& variable) const {
+  if (has_gone_on_ || !passed_over_.contains(name)) return {};
+  const PassedOver& value = passed_over_.at(name);
+  if (value.bytes != variable.memory.size() || value.digest == variable.first_digest) return {};
+  // One that is there from the start serves no phase, unless it begins in the same way again.
+  if (early_names_.contains(name) && value.first_digest != variable.first_digest) return {};
+  return arrays::refuse(
+      "variable '" + name +
+      "' is protected anew with no step since the restore, and the checkpoint's "
+      "value may belong to either protection; skip the phases that are done, or give each a name of its own");
+}
+
+void Variables::add_early(const std::string& name, const Given& given) {
   early_names_.insert(name);
-  variables_.emplace(name, variable);
+  variables_.emplace(name, given);
+}
+
+void Variables::note_missing(const RankStore& store, const std::string& name) {
+  say("the checkpoint of step " + std::to_string(restored_step_) + " lacks variable '" + name,
+      "' of rank " + std::to_string(store.rank()), ", so it keeps its first values");
+  for (const RankStore::Entry& entry : store.entries()) {
+    const std::string other = entry.name.data();
+    if (entry.build != 0 && build_ != 0 && entry.build != build_ && !has(other) &&
+        !ended_names_.contains(other))
+      unclaimed_.emplace(other, name);
+  }
 }
 
 Checked<void> Variables::add_late(RankStore& store, std::uint64_t step, const std::string& name,
-                                  const Variable& variable) {
-  const bool is_news =
-      store.value_of(name) == nullptr && !first_values_.contains(name) && !ended_names_.contains(name);
+                                  const Given& given) {
+  Variable variable{given};
+  variable.first_digest = digest_of(given.memory);
+  variable.follows_another = ended_names_.contains(name);
+  ARRAYS_TRY(check_phase(name, variable));
+  if (passed_over_.contains(name)) ARRAYS_TRY(drop(store, name));
   ARRAYS_TRY(put_back(store, step, {{name, variable}}));
-  if (is_news && restored_step_ != 0) {
-    say("the checkpoint of step " + std::to_string(restored_step_) + " lacks variable '" + name,
-        "' of rank " + std::to_string(store.rank()), ", so it keeps its first values");
-  }
-  variables_.emplace(name, variable);
+  if (store.value_of(name) == nullptr && !variable.follows_another && restored_step_ != 0)
+    note_missing(store, name);
+  unclaimed_.erase(name);
+  variables_.emplace(name, std::move(variable));
   return {};
 }
 
-Checked<void> Variables::move(const std::string& name, const Variable& variable) {
+Checked<void> Variables::move(const std::string& name, const Given& given) {
   Variable& known = variables_.at(name);
-  if (known.memory.size() != variable.memory.size()) {
+  if (known.memory.size() != given.memory.size()) {
     return arrays::refuse("variable '" + name + "' is protected with a size of " +
                           std::to_string(known.memory.size()) + " bytes, not " +
-                          std::to_string(variable.memory.size()) +
-                          "; to change that, end its protection first");
+                          std::to_string(given.memory.size()) + "; to change that, end its protection first");
   }
-  known = variable;
+  if (known.form != given.form && !known.form.empty() && !given.form.empty()) {
+    return arrays::refuse("variable '" + name + "' is protected as " + known.form + ", not " + given.form +
+                          ", so a restart would misread it; keep its form, as by assigning in place");
+  }
+  known.memory = given.memory;
+  known.watch = std::make_shared<FreeWatch>(given.memory);
   return {};
 }
 
-void Variables::end(const std::string& name) {
+void Variables::withdraw(const std::string& name) {
   variables_.erase(name);
   first_values_.erase(name);
+  early_names_.erase(name);
   ended_names_.insert(name);
+}
+
+Checked<void> Variables::end(RankStore& store, const std::string& name) {
+  ended_names_.insert(name);
+  unclaimed_.erase(name);
+  const auto ended = variables_.extract(name);
+  const RankStore::Entry* saved = store.value_of(name);
+  if (!ended) passed_over_.erase(name);
+  if (!ended || has_gone_on_ || saved == nullptr || saved->of_later_phase == 0 ||
+      ended.mapped().watch->freed())
+    return drop(store, name);
+  std::vector<std::byte> value(saved->bytes);
+  ARRAYS_TRY(store.get(*saved, value.data()));
+  if (!std::ranges::equal(value, ended.mapped().memory)) return drop(store, name);
+  passed_over_[name] = {value.size(), digest_of(value), ended.mapped().first_digest};
+  return {};
 }
 
 Checked<void> Variables::drop(RankStore& store, const std::string& name) const {
@@ -86,42 +168,73 @@ Checked<void> Variables::drop(RankStore& store, const std::string& name) const {
 }
 
 void Variables::forget(const Attachment& handle) {
-  std::erase_if(variables_, [&](const auto& named) {
-    return named.second.handle == &handle && (first_values_.erase(named.first), true);
-  });
+  std::erase_if(variables_, [&](const auto& named) { return named.second.handle == &handle; });
 }
 
 Checked<void> Variables::make_room(RankStore& store, const Named& variables) {
   ARRAYS_TRY(store.reserve().check_rank_count());
   std::vector<RankStore::Wish> wishes;
   for (const auto& [name, variable] : variables) {
-    const std::size_t bytes = variable.memory.size();
-    if (const RankStore::Entry* saved = store.value_of(name); saved != nullptr && saved->bytes != bytes) {
-      return arrays::refuse("variable '" + name + "' has a size of " + std::to_string(bytes) +
-                            " bytes, and of " + std::to_string(saved->bytes) +
-                            " in the checkpoint; give it that size, or start over with --fresh");
+    wishes.push_back({name, variable.memory.size()});
+    const RankStore::Entry* saved = store.value_of(name);
+    if (saved == nullptr) continue;
+    if (saved->bytes != variable.memory.size())
+      return refuse_size(name, variable.memory.size(), saved->bytes);
+    if (saved->form != 0 && !variable.form.empty() && saved->form != digest_of_form(variable.form)) {
+      return arrays::refuse("variable '" + name + "' is " + variable.form +
+                            ", and has another type, shape or order in the checkpoint; give it those, or "
+                            "start over with --fresh");
     }
-    wishes.push_back({name, bytes});
   }
   return store.make_room(wishes);
 }
 
 Checked<void> Variables::take(RankStore& store, std::uint64_t step) {
+  note_step(step);
+  for (auto value = passed_over_.begin(); has_gone_on_ && value != passed_over_.end();
+       value = passed_over_.erase(value)) {
+    if (!has(value->first)) ARRAYS_TRY(drop(store, value->first));
+  }
   if (empty()) return {};
+  ARRAYS_TRY(check_none_freed());
   ARRAYS_TRY(make_room(store, variables_));
   // First, since a write or an atomic waits until all earlier stores are saved.
   ARRAYS_TRY(store.write_table().and_then([&] { return store.reserve().fix_rank_count(); }));
-  for (const auto& [name, variable] : variables_) ARRAYS_TRY(store.put(name, variable.memory.data(), step));
+  for (const auto& [name, variable] : variables_) {
+    const RankStore::Entry* saved = store.value_of(name);
+    const bool of_later_phase =
+        (saved != nullptr && saved->of_later_phase != 0) ||
+        (variable.follows_another && digest_of(variable.memory) != variable.first_digest);
+    ARRAYS_TRY(store.put(name, variable.memory.data(), step));
+    store.describe(name, of_later_phase, build_, digest_of_form(variable.form));
+  }
   return {};
 }
 
-Checked<void> Variables::put_all_back(RankStore& store, std::uint64_t step) {
-  if (empty()) return {};
+void Variables::note_restore(std::uint64_t step, std::uint64_t program_digest) {
+  build_ = static_cast<std::uint16_t>(program_digest);
+  restored_step_ = step;
+  has_gone_on_ = false;
+  passed_over_.clear();
+  std::erase_if(first_values_, [&](const auto& first) { return !has(first.first); });
+}
+
+Checked<void> Variables::put_all_back(RankStore& store) {
+  ARRAYS_TRY(check_none_freed());
   ARRAYS_TRY(store.reserve().check_rank_count());
-  for (const auto& [name, variable] : variables_) {
-    if (early_names_.contains(name)) ARRAYS_TRY(check_taken_at(step, store, name));
+  std::erase_if(first_values_, [&](const auto& first) { return store.value_of(first.first) != nullptr; });
+  for (const auto& [name, first] : first_values_) {
+    if (const std::size_t bytes = variables_.at(name).memory.size(); bytes != first.size())
+      return refuse_size(name, bytes, first.size());
   }
-  return put_back(store, step, variables_);
+  for (auto& [name, variable] : variables_) {
+    if (early_names_.contains(name)) ARRAYS_TRY(check_taken_at(restored_step_, store, name));
+    if (variable.first_digest == 0) variable.first_digest = digest_of(variable.memory);
+  }
+  ARRAYS_TRY(put_back(store, restored_step_, variables_));
+  for (const auto& [name, first] : first_values_)
+    std::ranges::copy(first, variables_.at(name).memory.begin());
+  return {};
 }
 
 Checked<void> Variables::put_back(RankStore& store, std::uint64_t step, const Named& variables) {
@@ -134,13 +247,9 @@ Checked<void> Variables::put_back(RankStore& store, std::uint64_t step, const Na
   }
   ARRAYS_TRY(make_room(store, variables));
   for (const auto& [name, variable] : variables) {
-    const std::span memory = variable.memory;
-    if (const RankStore::Entry* saved = store.value_of(name)) {
-      ARRAYS_TRY(store.get(*saved, memory.data()));
-    } else if (const auto [first, is_new] = first_values_.try_emplace(name, memory.begin(), memory.end());
-               !is_new) {
-      std::ranges::copy(first->second, memory.begin());
-    }
+    const RankStore::Entry* saved = store.value_of(name);
+    if (saved != nullptr) ARRAYS_TRY(store.get(*saved, variable.memory.data()));
+    if (saved == nullptr) first_values_.try_emplace(name, variable.memory.begin(), variable.memory.end());
   }
   return {};
 }

@@ -1,9 +1,13 @@
 // The memory that a process has given to fdsm_protect. See docs/private-state.md.
+//
+// A name's bytes keep their place and meaning. Where that is in doubt, the call is refused.
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 
+#include "client/reserve/freed_memory.h"
 #include "client/reserve/rank_store.h"
 
 namespace fdsm {
@@ -11,8 +15,9 @@ namespace fdsm {
 /// For one thread at a time.
 class Variables {
  public:
-  struct Variable {
+  struct Given {
     std::span<std::byte> memory;
+    std::string form;                    ///< Empty if the program has named none.
     const Attachment* handle = nullptr;  ///< Its protection ends with that.
   };
 
@@ -21,39 +26,64 @@ class Variables {
   [[nodiscard]] std::set<std::string> names() const;
   /// Refuses a name that another handle protects.
   [[nodiscard]] arrays::Checked<void> check_own(const std::string& name, const Attachment& handle) const;
+  [[nodiscard]] arrays::Checked<void> check_none_freed() const;
+  /// For when the program has had a step in which to claim another build's values.
+  [[nodiscard]] arrays::Checked<void> check_none_renamed() const;
 
   /// Before the process's restore.
-  void add_early(const std::string& name, const Variable& variable);
-  /// After the restore of that step, so it is put back at once.
+  void add_early(const std::string& name, const Given& given);
+  /// After it, so it is put back at once. `step` is the last checkpoint's.
   [[nodiscard]] arrays::Checked<void> add_late(RankStore& store, std::uint64_t step, const std::string& name,
-                                               const Variable& variable);
-  [[nodiscard]] arrays::Checked<void> move(const std::string& name, const Variable& variable);
-  /// Follow it with withdraw() while the block must not be touched, and otherwise with drop().
-  void end(const std::string& name);
-  void withdraw(const std::string& name) { early_names_.erase(name); }
-  [[nodiscard]] arrays::Checked<void> drop(RankStore& store, const std::string& name) const;
+                                               const Given& given);
+  [[nodiscard]] arrays::Checked<void> move(const std::string& name, const Given& given);
+  /// Ends a protection while the block must not be touched.
+  void withdraw(const std::string& name);
+  [[nodiscard]] arrays::Checked<void> end(RankStore& store, const std::string& name);
   /// Checkpoints carry their values on.
   void forget(const Attachment& handle);
 
+  void note_step(std::uint64_t step) { has_gone_on_ = has_gone_on_ || step != restored_step_; }
   [[nodiscard]] arrays::Checked<void> take(RankStore& store, std::uint64_t step);
   void note_checkpoint() { first_values_.clear(); }
-  void note_restore(std::uint64_t step) { restored_step_ = step; }
-  [[nodiscard]] arrays::Checked<void> put_all_back(RankStore& store, std::uint64_t step);
+  void note_restore(std::uint64_t step, std::uint64_t program_digest);
+  [[nodiscard]] arrays::Checked<void> put_all_back(RankStore& store);
 
  private:
+  struct Variable : Given {
+    explicit Variable(const Given& given) : Given(given), watch(std::make_shared<FreeWatch>(memory)) {}
+
+    std::shared_ptr<FreeWatch> watch;
+    std::uint64_t first_digest = 0;  ///< Of its bytes before anything was put back.
+    bool follows_another = false;    ///< Under the same name.
+  };
   using Named = std::map<std::string, Variable>;
+  /// A value that was put back, and whose protection has ended with no change and no step. As its name has
+  /// served several phases, it may belong to a later one than the call that got it.
+  struct PassedOver {
+    std::size_t bytes = 0;
+    std::uint64_t digest = 0;
+    std::uint64_t first_digest = 0;
+  };
 
   [[nodiscard]] static arrays::Checked<void> make_room(RankStore& store, const Named& variables);
   [[nodiscard]] arrays::Checked<void> put_back(RankStore& store, std::uint64_t step, const Named& variables);
+  [[nodiscard]] arrays::Checked<void> check_phase(const std::string& name, const Variable& variable) const;
+  void note_missing(const RankStore& store, const std::string& name);
+  [[nodiscard]] arrays::Checked<void> drop(RankStore& store, const std::string& name) const;
 
   Named variables_;
+  std::uint16_t build_ = 0;
   std::uint64_t restored_step_ = 0;
+  bool has_gone_on_ = false;  ///< To another step than that.
   /// Protected before the restore. The next attempt's will need them, even if their protection has ended.
   std::set<std::string> early_names_;
   /// Whose protection has been ended, so that it is no news if they have no value.
   std::set<std::string> ended_names_;
   /// Of variables that no checkpoint has yet, in case a restore comes before one.
   std::map<std::string, std::vector<std::byte>> first_values_;
+  std::map<std::string, PassedOver> passed_over_;
+  /// Another build's names that this one has not used, each with a name that the checkpoint lacked.
+  std::map<std::string, std::string> unclaimed_;
 };
 
 }  // namespace fdsm

@@ -23,9 +23,10 @@ struct LockRequest {
   Kind kind = Kind::acquire;
   LockName name;
   std::uint64_t ticket = 0;
-  Duration waited{};      ///< Keeps a waiter's place in line across a reset.
-  SectionReport section;  ///< With a release.
-  bool yields = false;    ///< It waits for those who are parked ahead of it.
+  Duration waited{};           ///< Keeps a waiter's place in line across a reset.
+  SectionReport section;       ///< With a release.
+  bool yields = false;         ///< It waits for those who are parked ahead of it.
+  std::uint32_t interval = 0;  ///< The sender's. The steward may not know that a checkpoint has begun.
 };
 
 /// The receiver is about to get the lock, and will probably write these pages. Only a hint.

@@ -1,0 +1,56 @@
+// Protected memory that moves, and an object that looks like a range.
+#include <cstdio>
+#include <cstdlib>
+#include <fdsm.hpp>
+
+namespace {
+
+struct Mean {
+  std::array<double, 4> last{};
+  int count = 0;
+
+  double* begin() { return last.data(); }
+  double* end() { return last.data() + last.size(); }
+};
+
+bool all_held = true;
+
+void expect(bool holds, const char* what) {
+  if (!holds) std::printf("not so: %s\n", what);
+  all_held = all_held && holds;
+}
+
+}  // namespace
+
+int main() try {
+  fdsm::Block block;
+  const auto is_refused = [&] { return fdsm_checkpoint(block.handle(), 2) == FDSM_INVALID; };
+  Mean mean;
+  block.protect("mean", mean);
+  block.restore();
+  mean.count = 1;
+  block.checkpoint(1);
+  mean.count = 2;
+  block.restore();
+  expect(mean.count == 1, "all of an object comes back");
+
+  std::vector<double> field(100);
+  const auto protect_interior = [&] { block.protect("field", std::span{field}.subspan(10, 80)); };
+  protect_interior();
+  expect(!is_refused(), "memory that stays is saved");
+  field.reserve(1000);
+  expect(is_refused(), "a vector that has grown is refused");
+  protect_interior();
+  expect(!is_refused(), "its new address is saved");
+
+  void* cells = std::calloc(100, 1);
+  block.protect("cells", cells, 100);
+  // It cannot grow in place, since one of this size is mapped by itself.
+  const std::unique_ptr<void, void (*)(void*)> grown{std::realloc(cells, std::size_t{1} << 26), std::free};
+  expect(is_refused(), "memory that realloc has moved is refused");
+  if (all_held) expect(fdsm_restore(block.handle(), nullptr) == FDSM_INVALID, "nothing is put back there");
+  return all_held ? 0 : 1;
+} catch (const std::exception& error) {
+  std::puts(error.what());
+  return 1;
+}

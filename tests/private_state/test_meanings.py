@@ -1,0 +1,135 @@
+"""A name's bytes keep their place and meaning, or else the call is refused."""
+
+import sys
+import textwrap
+import unittest
+
+from scripts import PREAMBLE, ScriptTest
+from user import BUILD, run
+
+
+class Python(ScriptTest):
+    def test_another_type_shape_or_order_is_refused(self):
+        self.job(
+            """
+            u = numpy.arange(48.0).reshape(6, 8)
+            others = numpy.asfortranarray(u), u.reshape(8, 6).copy(), u.astype("i8")
+            if block.restore() == 0:
+                block.protect("u", u)
+                for other in others:
+                    assert "shape (6, 8) in C order" in refusal(block.protect, "u", other)
+                block.checkpoint(1); die()
+            for other in others:
+                assert "type, shape or order" in refusal(block.protect, "u", other)
+            block.protect("u", again := u * 0)
+            assert (again == u).all()
+            """,
+            ranks=1,
+        )
+
+    def test_an_array_that_the_program_has_dropped_is_neither_saved_nor_restored(self):
+        self.job(
+            """
+            u, v = numpy.ones(9), numpy.ones((3, 3))
+            block.protect("u", u); block.protect("v", v.reshape(-1)); block.restore(); block.checkpoint(1)
+            u = u + 1
+            assert "'u'" in refusal(block.checkpoint, 2) and "'u'" in refusal(block.restore)
+            block.before_checkpoint(lambda: block.protect("u", u)); block.checkpoint(2)
+            v = v + 1
+            assert "'v'" in refusal(block.checkpoint, 3)
+            block.unprotect("v"); u += 1
+            assert block.restore() == 2 and all(u == 2)
+            """,
+            ranks=1,
+        )
+
+
+class Names(ScriptTest):
+    def test_first_values_outlast_a_gap_in_the_protection(self):
+        self.job(
+            """
+            block.protect("u", u := numpy.ones(9)); block.restore()
+            block.unprotect("u"); block.protect("u", u := u + 4)
+            assert all(u == 5) and block.restore() == 0 and all(u == 1)
+            block.unprotect("u"); block.protect("u", u := numpy.zeros(3))
+            assert "size" in refusal(block.restore)
+            """,
+            ranks=1,
+        )
+
+    def test_a_finished_phase_does_not_drop_the_value_of_a_later_one(self):
+        self.job(
+            """
+            def phase(step):
+                block.protect("sums", sums := numpy.zeros(9))
+                if step:
+                    sums += step; block.checkpoint(step)
+                block.unprotect("sums")
+                return sums[0]
+            block.restore(); phase(1)
+            assert block.restore() == 1 and phase(0) == 1 and phase(2) == 2
+            assert block.restore() == 2 and phase(0) == 2
+            assert "a name of its own" in refusal(phase, 3)
+            block.checkpoint(2); block.restore()
+            assert phase(3) == 5 and phase(4) == 4
+            """,
+            ranks=1,
+        )
+
+    def test_a_variable_that_is_made_anew_in_each_step_is_no_phase(self):
+        self.job(
+            """
+            block.protect("u", u := numpy.zeros(9)); block.restore(); block.protect("v", v := numpy.zeros(9))
+            for step in 1, 2, 3:
+                block.unprotect("u"); block.protect("u", u := u + 1); u += 1
+                block.unprotect("v"); block.protect("v", v := v + 2)
+                block.checkpoint(step); block.restore()
+            assert all(u == 6) and all(v == 6)
+            """,
+            ranks=1,
+        )
+
+    def test_a_renamed_variable_does_not_start_over(self):
+        for code in (
+            "block.protect('sum', a); a += 1; block.checkpoint(1)",
+            """
+            block.protect('total', a)
+            assert "'sum'" in refusal(block.step, 2) and "'total'" in refusal(block.checkpoint, 2)
+            block.protect('sum', b); block.checkpoint(2)
+            assert all(b == 1)
+            """,
+            "block.unprotect('new'); block.protect('new', a); block.checkpoint(3)",
+        ):
+            start = "a, b = numpy.zeros((2, 9)); block.restore()\n"
+            (self.folder / "model.py").write_text(PREAMBLE + start + textwrap.dedent(code))
+            run(*self.command(1, "--resume"), sys.executable, self.folder / "model.py")
+
+    def test_what_only_a_worker_has_registered_refuses_the_ranks_checkpoint(self):
+        self.job(
+            """
+            import subprocess
+            def in_worker(call):
+                subprocess.run([sys.executable, "-c", "import fdsm; fdsm.attach()." + call], check=True)
+            block.keep_file("own"); block.restore()
+            in_worker("keep_file('own')"); block.checkpoint(1)
+            in_worker("keep_file('log')")
+            assert "log was given" in refusal(block.checkpoint, 2)
+            block.keep_file("log"); in_worker("protect('u', bytearray(1))")
+            assert "'u' was given" in refusal(block.checkpoint, 2)
+            """,
+            ranks=1,
+        )
+
+
+class Cxx(ScriptTest):
+    def test_freed_memory_and_whole_objects(self):
+        run(*self.command(1), BUILD / "bin" / "test-moved")
+
+
+class Fortran(ScriptTest):
+    def test_moved_allocatables_and_wide_strings(self):
+        run(*self.command(1), BUILD / "bin" / "test-moved-fortran")
+
+
+if __name__ == "__main__":
+    unittest.main()
