@@ -274,9 +274,8 @@ class Block {
   template <class Data>
   void broadcast(Data&& data, int root = 0) {  // NOLINT(*-missing-std-forward): as above.
     if constexpr (std::ranges::contiguous_range<Data>) {
-      static_assert(std::is_trivially_copyable_v<std::ranges::range_value_t<Data>>);
-      const std::span all{std::ranges::data(data), std::ranges::size(data)};
-      check(fdsm_broadcast(handle(), all.data(), all.size_bytes(), root));
+      const std::span all = bytes_of(data);
+      check(fdsm_broadcast(handle(), all.data(), all.size(), root));
     } else {
       static_assert(std::is_lvalue_reference_v<Data>, "a temporary would lose the result");
       broadcast(std::span{std::addressof(data), 1}, root);
@@ -305,17 +304,7 @@ class Block {
   void protect(const std::string& name, Data&& data) {  // NOLINT(*-missing-std-forward): as above.
     if constexpr (std::ranges::contiguous_range<Data>) {
       static_assert(std::ranges::borrowed_range<Data>, "a temporary cannot be protected");
-      static_assert(std::is_trivially_copyable_v<std::ranges::range_value_t<Data>>);
-      const std::span all{std::ranges::data(data), std::ranges::size(data)};
-      // A plain object that holds its elements may have other members too.
-      if constexpr (std::is_trivially_copyable_v<std::remove_cvref_t<Data>> &&
-                    !std::ranges::borrowed_range<std::remove_cvref_t<Data>> &&
-                    !std::is_const_v<std::remove_reference_t<Data>>) {
-        const void* const first = all.data();
-        const std::less_equal<const void*> precedes;
-        if (precedes(std::addressof(data), first) && !precedes(std::addressof(data) + 1, first))
-          return protect(name, static_cast<void*>(std::addressof(data)), sizeof data);
-      }
+      const std::span all = bytes_of(data);
       // An empty vector's null pointer would end the protection.
       protect(name, all.empty() ? static_cast<void*>(this) : all.data(), all.size_bytes());
     } else {
@@ -350,6 +339,20 @@ class Block {
   }
 
  private:
+  /// Those of its elements. But a plain object that holds them may have other members too.
+  template <class Range>
+  static std::span<std::byte> bytes_of(Range& range) {
+    static_assert(std::is_trivially_copyable_v<std::ranges::range_value_t<Range>>);
+    const auto elements =
+        std::as_writable_bytes(std::span{std::ranges::data(range), std::ranges::size(range)});
+    if constexpr (std::is_trivially_copyable_v<Range> && !std::is_const_v<Range>) {
+      const auto whole = std::as_writable_bytes(std::span{std::addressof(range), 1});
+      const std::less_equal<> precedes;
+      if (precedes(&whole.front(), elements.data()) && precedes(elements.data(), &whole.back())) return whole;
+    }
+    return elements;
+  }
+
   [[nodiscard]] std::size_t cells_in(std::span<const std::int64_t> count) const {
     std::size_t cells = 1;
     for (const std::int64_t extent : count) {

@@ -14,11 +14,13 @@ logical function lay_out_variable(x, layout, stat) result(known)
   if (.not. is_gfortran) return
   if (rank(x) == 0) then
     layout%element_bytes = storage_size(x) / 8
-    if (.not. (has_type_of(x, 'a') .or. has_type_of(x, wide_'a'))) return
+    if (.not. has_type_of(x, 'a')) then
+      if (.not. has_type_of(x, wide_'a')) return
+    end if
     ! A substring's descriptor has the length of the whole.
     own = own_class(x)
     layout%element_bytes = own%length
-    if (has_type_of(x, wide_'a')) layout%element_bytes = own%length * storage_size(wide_'a') / 8
+    if (.not. has_type_of(x, 'a')) layout%element_bytes = own%length * (storage_size(wide_'a') / 8)
   else if (all(layout%extents /= 0)) then
     ! p%x comes as p, z%im as z, and after `field => p%y`, field(2:) at a wrong address but otherwise like field.
     own = own_class(x)
@@ -51,7 +53,7 @@ type(c_ptr) function address_of(x)
   address_of = c_loc(x)
 end function
 
-pure logical function has_type_of(x, sample)
+logical function has_type_of(x, sample)
   class(*), intent(in) :: x(..), sample
   has_type_of = same_type_as(x, sample)
 end function

@@ -5,7 +5,7 @@
 namespace fdsm {
 namespace {
 
-constexpr int leases_without_own_sections = 8;
+constexpr int leases_without_own_sections = 24;
 
 }  // namespace
 
@@ -81,7 +81,7 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
         restores || repeats ? std::nullopt : custody_.before_checkpoint(process.rank, made.process);
     if (amiss && made.occasion == Occasion::call) return finish(id, refusal(*amiss));
     const bool was_counted = attendance_.purpose_of(process.rank).has_value();
-    if (!take_seat(id, caller, {purpose})) return;
+    if (!take_seat(id, caller, {.purpose = purpose, .process = made.process})) return;
     if (restores)
       custody_.note_restore(
           [&](ProcessId handle) { return !processes_.contains(handle) || processes_.at(handle).gone; });

@@ -76,6 +76,7 @@ struct Attachment : fdsm_handle {
     return Direct::Turn{lanes, own ? &mapped->direct() : nullptr};
   }
   [[nodiscard]] Answer meet(call::Barrier call) {
+    call.process = process_name();
     return huddle.meet(std::move(call), direct(), static_cast<std::uint32_t>(place->rank),
                        static_cast<std::uint32_t>(place->ranks));
   }

@@ -42,7 +42,8 @@ int by_itself(Attachment& self, Body body) {
   return code;
 }
 
-Answer ask_node(Attachment& self, const call::Checkpoint& made) {
+Answer ask_node(Attachment& self, call::Checkpoint made) {
+  made.process = process_name();
   if (self.place->in_job && job::used_refused_input())
     end_process("it has read an input that its launcher refuses");
   const std::uint64_t abandoned = Caller::abandoned();
@@ -89,11 +90,9 @@ int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {
   if (call.failure) occasion = Occasion::step_unprepared;
   vouching::vouch(vouching::Occasion::checkpoint);
   return as_one_call(&self, [&](Attachment&) {
-    return see_out(self, call,
-                   ask_node(self, {.purpose = call.purpose,
-                                   .occasion = occasion,
-                                   .copies = copies_of(call),
-                                   .process = process_name()}));
+    return see_out(
+        self, call,
+        ask_node(self, {.purpose = call.purpose, .occasion = occasion, .copies = copies_of(call)}));
   });
 }
 

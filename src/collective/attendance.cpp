@@ -33,10 +33,18 @@ std::optional<Answer> Attendance::enter(std::uint32_t rank, call::Barrier call, 
   }
   if (seat.purpose && seat.purpose != purpose) return refusal(call_again(*seat.purpose));
   if (call.values.size() != bytes_from(rank, purpose)) return refusal("the values have the wrong length");
+  if (seat.purpose && seat.process != call.process && seat.values != call.values) {
+    return refusal(fmt::format(
+        "another process of rank {} has left {} unfinished, and the other ranks count on that call; "
+        "end no process in the middle of a collective call",
+        rank, call_of(purpose)));
+  }
   seat.calling = true;
   if (std::exchange(seat.purpose, purpose)) return std::nullopt;
 
   seat.early = true;
+  seat.process = call.process;
+  seat.values = call.values;
   Tally own = tally_of(rank, purpose, std::move(call.values));
   own.ticket = call.ticket;
   own.lanes = call.lanes.ticket;

@@ -42,6 +42,8 @@ class Attendance {
  private:
   struct Seat {
     std::optional<Purpose> purpose;  ///< From entering until leaving.
+    std::uint64_t process = 0;       ///< That began the call, if known.
+    std::vector<std::byte> values;   ///< Another process can finish the call only with these.
     bool early = false;
     bool calling = false;
     std::optional<Tally> passed_already;

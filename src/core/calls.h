@@ -102,6 +102,7 @@ struct Barrier {
   std::uint32_t site = 0;         ///< Where in the program it is made. Only a hint.
   BoardTicket ticket;
   LaneRequest lanes{};
+  std::uint64_t process = 0;  ///< As in Keeps, or zero.
 };
 /// Takes a checkpoint, starts one, or goes back to the last and answers with its step, as the purpose says.
 /// Every rank makes the same call. A checkpoint is invalid if the process holds a program's lock. Once it is

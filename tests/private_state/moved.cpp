@@ -26,6 +26,9 @@ int main() try {
   fdsm::Block block;
   const auto is_refused = [&] { return fdsm_checkpoint(block.handle(), 2) == FDSM_INVALID; };
   Mean mean;
+  mean.count = block.rank();
+  block.broadcast(mean);
+  expect(mean.count == 0, "all of an object is broadcast");
   block.protect("mean", mean);
   block.restore();
   mean.count = 1;

@@ -71,7 +71,18 @@ class Names(ScriptTest):
             assert block.restore() == 2 and phase(0) == 2
             assert "a name of its own" in refusal(phase, 3)
             block.checkpoint(2); block.restore()
-            assert phase(3) == 5 and phase(4) == 4
+            assert phase(3) == 5
+            """,
+            ranks=1,
+        )
+
+    def test_a_phase_cannot_take_the_name_of_one_that_was_saved_at_its_end(self):
+        self.job(
+            """
+            block.restore(); block.protect("u", u := numpy.zeros(9))
+            u += 1; block.checkpoint(1); block.unprotect("u")
+            assert "a name of its own" in refusal(block.protect, "u", numpy.zeros(9))
+            block.protect("u", moved := u.copy())
             """,
             ranks=1,
         )
@@ -123,7 +134,7 @@ class Names(ScriptTest):
 
 class Cxx(ScriptTest):
     def test_freed_memory_and_whole_objects(self):
-        run(*self.command(1), BUILD / "bin" / "test-moved")
+        run(*self.command(2), BUILD / "bin" / "test-moved")
 
 
 class Fortran(ScriptTest):

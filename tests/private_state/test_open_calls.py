@@ -111,6 +111,23 @@ class InAJob(ScriptTest):
             ranks=1,
         )
 
+    def test_a_sum_that_a_worker_has_left_is_not_taken_for_the_ranks_next(self):
+        self.job(
+            """
+            block.restore()
+            if rank == 0:
+                if os.fork() == 0:
+                    block = fdsm.attach(); time_out(block.allreduce, 1000); append("left", "")
+                    await_file("refused"); assert block.allreduce(1000) == 1001
+                    os._exit(0)
+                await_file("left"); block.set_timeout(20)
+                assert "another process" in refusal(block.allreduce, 1)
+                append("refused", ""); assert os.wait()[1] == 0
+            else:
+                await_file("refused"); block.allreduce(1)
+            """
+        )
+
     def test_a_restore_that_is_repeated_is_the_same_one(self):
         self.job(
             """

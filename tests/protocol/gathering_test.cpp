@@ -460,7 +460,7 @@ TEST_F(Gathering, ASectionOfTheCallersOwnProcessIsLetInWhileAnotherRankStaysAway
   start({0, 1});
   const auto first = story.begin(ranks[0]->call(checkpoint(1)));
   story.wait(10ms);
-  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{name}), 20 * Story::lease), Outcome::ok);
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{name}), 30 * Story::lease), Outcome::ok);
   ASSERT_TRUE(story.store(*ranks[0], 1));
   story.begin(ranks[1]->call(checkpoint(1)));
   story.wait(200ms);
@@ -492,12 +492,12 @@ TEST_F(Gathering, AMendingAfterAnOverlappedCheckpointsStartIsNotInItsLockTable) 
   Process& dying = story.attach(story.bystanders()[0]);
   ASSERT_EQ(story.outcome(dying.call(call::Lock{name})), Outcome::ok);
   dying.kill();
-  start({0, 1});
+  ASSERT_EQ(story.resume(), 0U);
+  ranks = story.ranks;
   ASSERT_TRUE(story.store(*ranks[1], 1));
   const NodeId slow = ranks[1]->machine().id();
-  story.lose([slow](NodeId from, NodeId, const Batch& batch) {
-    return from == slow && carries<msg::Save>(batch);
-  });
+  story.lose(
+      [slow](NodeId from, NodeId, const Batch& batch) { return from == slow && carries<msg::Save>(batch); });
   ASSERT_TRUE(story.all_call(ranks, start_checkpoint(1), 10s).has_value());
   ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{name})), Outcome::holder_died);
   ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{name})), Outcome::ok);

@@ -4,7 +4,7 @@
 - **How it showed:** A job hung with no fault: a rank's helper thread needed a lock before another rank could come, or a child waited inside a section
   for the checkpoint's end.
 - **Cause:** The caller's process got no lock until the end, and the checkpoint waited for sections without bound.
-- **Fix:** After eight leases in one call, the process's sections count like those of the rank's other processes. A section that has slept in one wait
+- **Fix:** After 24 leases in one call, the process's sections count like those of the rank's other processes. A section that has slept in one wait
   for twelve leases refuses the call in all ranks. A bound on all sections was rejected, since a long one is promised to be waited for. So one that
   waits outside the library, as on a pipe, still hangs.
 - **Test:** `Gathering.ASectionOfTheCallersOwnProcessIsLetIn*`, `Gathering.ASectionThatWorksIsWaitedFor*`.

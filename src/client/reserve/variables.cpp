@@ -82,15 +82,22 @@ Checked<void> Variables::check_none_renamed() const {
 }
 
 Checked<void> Variables::check_phase(const std::string& name, const Variable& variable) const {
-  if (has_gone_on_ || !passed_over_.contains(name)) return {};
-  const PassedOver& value = passed_over_.at(name);
-  if (value.bytes != variable.memory.size() || value.digest == variable.first_digest) return {};
+  const auto differs = [&](const Ended& ended) {
+    return ended.bytes == variable.memory.size() && ended.digest != variable.first_digest;
+  };
+  if (finished_.contains(name) && differs(finished_.at(name))) {
+    return arrays::refuse(
+        "variable '" + name +
+        "' is protected anew with other values, and a restart could give it those "
+        "that the checkpoint has of its last protection; give each phase a name of its own");
+  }
+  if (has_gone_on_ || !passed_over_.contains(name) || !differs(passed_over_.at(name))) return {};
+  const Ended& value = passed_over_.at(name);
   // One that is there from the start serves no phase, unless it begins in the same way again.
   if (early_names_.contains(name) && value.first_digest != variable.first_digest) return {};
-  return arrays::refuse(
-      "variable '" + name +
-      "' is protected anew with no step since the restore, and the checkpoint's "
-      "value may belong to either protection; skip the phases that are done, or give each a name of its own");
+  return arrays::refuse("variable '" + name +
+                        "' is protected anew with no step since the restore, and the checkpoint's "
+                        "value may belong to either protection; give each phase a name of its own");
 }
 
 void Variables::add_early(const std::string& name, const Given& given) {
@@ -152,15 +159,18 @@ Checked<void> Variables::end(RankStore& store, const std::string& name) {
   unclaimed_.erase(name);
   const auto ended = variables_.extract(name);
   const RankStore::Entry* saved = store.value_of(name);
+  finished_.erase(name);
   if (!ended) passed_over_.erase(name);
-  if (!ended || has_gone_on_ || saved == nullptr || saved->of_later_phase == 0 ||
-      ended.mapped().watch->freed())
+  if (!ended || saved == nullptr || ended.mapped().watch->freed() ||
+      (has_gone_on_ ? early_names_.contains(name) : saved->of_later_phase == 0))
     return drop(store, name);
-  std::vector<std::byte> value(saved->bytes);
-  ARRAYS_TRY(store.get(*saved, value.data()));
-  if (!std::ranges::equal(value, ended.mapped().memory)) return drop(store, name);
-  passed_over_[name] = {value.size(), digest_of(value), ended.mapped().first_digest};
-  return {};
+  std::vector<std::byte> bytes(saved->bytes);
+  ARRAYS_TRY(store.get(*saved, bytes.data()));
+  if (!std::ranges::equal(bytes, ended.mapped().memory)) return drop(store, name);
+  const Ended value{bytes.size(), digest_of(bytes), ended.mapped().first_digest};
+  if (!has_gone_on_) return passed_over_[name] = value, Checked<void>{};
+  if (value.digest != value.first_digest) finished_[name] = value;
+  return drop(store, name);
 }
 
 Checked<void> Variables::drop(RankStore& store, const std::string& name) const {

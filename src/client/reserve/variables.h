@@ -44,7 +44,10 @@ class Variables {
 
   void note_step(std::uint64_t step) { has_gone_on_ = has_gone_on_ || step != restored_step_; }
   [[nodiscard]] arrays::Checked<void> take(RankStore& store, std::uint64_t step);
-  void note_checkpoint() { first_values_.clear(); }
+  void note_checkpoint() {
+    first_values_.clear();
+    finished_.clear();
+  }
   void note_restore(std::uint64_t step, std::uint64_t program_digest);
   [[nodiscard]] arrays::Checked<void> put_all_back(RankStore& store);
 
@@ -57,9 +60,9 @@ class Variables {
     bool follows_another = false;    ///< Under the same name.
   };
   using Named = std::map<std::string, Variable>;
-  /// A value that was put back, and whose protection has ended with no change and no step. As its name has
-  /// served several phases, it may belong to a later one than the call that got it.
-  struct PassedOver {
+  /// A value that the last checkpoint has as it was when its protection ended. The next protection of that
+  /// name may be of another phase of the program, and a restart would not know whose the value is.
+  struct Ended {
     std::size_t bytes = 0;
     std::uint64_t digest = 0;
     std::uint64_t first_digest = 0;
@@ -81,7 +84,10 @@ class Variables {
   std::set<std::string> ended_names_;
   /// Of variables that no checkpoint has yet, in case a restore comes before one.
   std::map<std::string, std::vector<std::byte>> first_values_;
-  std::map<std::string, PassedOver> passed_over_;
+  /// Put back and ended with no step, though a later phase may have saved them.
+  std::map<std::string, Ended> passed_over_;
+  /// Saved at their phases' last steps. A restart that skips such a phase would give the value to the next.
+  std::map<std::string, Ended> finished_;
   /// Another build's names that this one has not used, each with a name that the checkpoint lacked.
   std::map<std::string, std::string> unclaimed_;
 };

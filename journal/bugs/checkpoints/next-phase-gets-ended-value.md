@@ -1,0 +1,11 @@
+# A phase got the value of the one before it
+
+- **Found by:** an independent tester of the bindings.
+- **How it showed:** Two members protected `u` in turn, and a restart skipped those that were done. From a checkpoint of the first one's last step,
+  the second began with the first one's value.
+- **Cause:** The restart's call looks like that of a program that goes on with the first member.
+- **Fix:** A name that was protected after the restore, changed, saved and ended is refused if it comes again with the same size and other bytes. So a
+  run with no failure shows the mistake. Comparing first values at the restart was rejected: many programs set them only at step 0. A job that is
+  stopped at that very checkpoint, before any run has passed it, still cannot be told.
+- **Test:** `Names.test_a_phase_cannot_take_the_name_of_one_that_was_saved_at_its_end`.
+- **Cost:** Such a program needs a name for each phase.
