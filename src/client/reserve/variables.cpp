@@ -226,6 +226,7 @@ void Variables::note_restore(std::uint64_t step, std::uint64_t program_digest) {
   restored_step_ = step;
   has_gone_on_ = false;
   passed_over_.clear();
+  finished_.clear();
   std::erase_if(first_values_, [&](const auto& first) { return !has(first.first); });
 }
 
