@@ -33,7 +33,7 @@ Result<> Place::check_in_reach() const {
                     "make that folder",
                     folder.string(), needed.string()));
   }
-  const auto point = read_file(mount_note);
+  const auto point = read_own_file(mount_note);
   if (!point || is_mount_root(*point)) return {};
   return fail(
       fmt::format("the archive {} is out of reach, since nothing is mounted on {}. Mount it, or if it is "
@@ -49,7 +49,7 @@ Result<> Place::make() const {
   const Path point = mount_point_of(folder);
   if (!point.has_relative_path() || point == mount_point_of(mount_note)) {
     ::unlink(mount_note.c_str());
-  } else if (read_file(mount_note) != point.string()) {
+  } else if (read_own_file(mount_note) != point.string()) {
     (void)write_private_file(mount_note, point.string());
   }
   return {};

@@ -19,7 +19,7 @@ Error describe_rival(const JobRecord& record, const Order& order, const ClusterC
   if (is_same_job(record, order) && !is_same_run(record, order)) {
     return {
         "this cluster's other hosts run this command in another working folder or Slurm step, or with "
-        "another choice of --lending or --max-lost"};
+        "another choice of --archive, --from, --lending or --max-lost"};
   }
   if (is_same_job(record, order) && !has_same_hosts(record, config))
     return {"the job's other hosts go by another host list; give the same `fdsm cluster` commands on each"};

@@ -149,8 +149,10 @@ bool is_same_job(const JobRecord& record, const Order& order) {
 }
 
 std::uint32_t terms_of(const Order& order) {
-  const auto digest = digest_of({order.step, std::to_string(order.surroundings), order.strict ? "strict" : "",
-                                 std::to_string(order.max_lost.count())});
+  const auto digest =
+      digest_of({order.step, std::to_string(order.surroundings), order.strict ? "strict" : "",
+                 std::to_string(order.max_lost.count()), order.archive.folder.empty() ? "" : "archive",
+                 order.archive.from ? std::to_string(*order.archive.from) : ""});
   return static_cast<std::uint32_t>(digest) | 1;
 }
 

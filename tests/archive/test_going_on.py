@@ -10,6 +10,7 @@ from pathlib import Path
 
 import numpy
 
+from golden import unpack
 from test_archive import ArchiveTest, eventually, flip, steps
 from user import BUILD, FDSM, Background, attempt, cluster, python_on, run
 
@@ -34,6 +35,7 @@ FINISH = {"STATUS": 0}
 
 class GoingOnTest(ArchiveTest):
     inside = ()
+    program = sys.executable, "adder.py"
 
     def setUp(self):
         super().setUp()
@@ -43,7 +45,7 @@ class GoingOnTest(ArchiveTest):
         place = where or ["--size", "4M", *(["--dir", folder] if folder else [])]
         copies = ["--archive", self.archive] if archive else []
         env = {"ADD": 1, "STATUS": 3, "LAST": last, **env}
-        job = FDSM, "run", "-n", 1, *place, *copies, *options, "--", sys.executable, "adder.py", name
+        job = FDSM, "run", "-n", 1, *place, *copies, *options, "--", *self.program, name
         return self.enterContext(Background(*self.inside, "env", *(f"{k}={v}" for k, v in env.items()), *job))
 
     def assert_adds(self, total, *job, **how):
@@ -253,6 +255,35 @@ class Loads(GoingOnTest):
         self.assertIn('durability = "memory"', Path("first/cluster.toml").read_text())
 
 
+class Released(GoingOnTest):
+    """What 0.3.0 wrote, with no ancestry. The archive has copies of steps 1 and 3, by batch job 7.
+
+    "behind" made the first and was killed at 2, and "ahead" made the second and was killed at 4. Another job
+    took "other" from 1 to 2. In "cut" a load was cut short.
+    """
+
+    # A job is known by its program's bytes and its working folder's name.
+    program = "sh", "adder.sh"
+    inside = "env", "PWD=/proc/self/cwd", f"PYTHON={sys.executable}"
+
+    def setUp(self):
+        super().setUp()
+        unpack(Path(__file__).parent / "release-0.3.0.tar.xz", self.folder)
+
+    def test_its_folders_go_on_or_give_way_to_their_own_job_only(self):
+        self.assert_turned_away("another job's copies", "other", 5, "--continue")
+        self.assert_adds(3, "other", 3, "--continue", name="b", archive=False)
+        self.assertIn("begins 4", self.assert_adds(5, "ahead", 5, "--continue", "--keep", 1))
+        self.assertEqual(self.listed(), [5])
+        self.assertIn("begins 5", self.assert_adds(6, "behind", 6, "--continue"))
+
+    def test_its_copies_are_loaded(self):
+        self.assert_turned_away("was cut short", "cut", 3, "--resume", archive=False)
+        requeued = {"SLURM_JOB_ID": 7, "SLURM_RESTART_COUNT": 2}
+        self.assertIn("begins 3", self.assert_adds(3, "cut", 3, "--fresh", **requeued))
+        self.assertIn("begins 4", self.assert_adds(5, "ahead", 5, "--continue"))
+
+
 class OnHosts(GoingOnTest):
     def setUp(self):
         super().setUp()
@@ -348,6 +379,15 @@ class Notes(OnHosts):
         second = self.on([1], 2, "--continue")
         self.archive = self.folder / "covered"
         self.assert_one_is_turned_away("other hosts see copies", self.on([0], 2, "--continue") + second)
+
+    def test_a_host_that_lacks_the_option_does_not_run_with_the_others(self):
+        Path("hold").touch()
+        hosts = self.on(range(5), 1)
+        hosts[0].await_line("total")
+        hosts[0].process.terminate()
+        hosts[0].finish()
+        self.assert_one_is_turned_away("choice of --archive", self.on([0], 1, "--continue", archive=False))
+        self.kill(*hosts)
 
 
 if __name__ == "__main__":

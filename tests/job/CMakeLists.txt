@@ -1,4 +1,4 @@
-add_executable(job_record_tests format_test.cpp order_test.cpp placement_test.cpp states_test.cpp transitions_test.cpp)
+add_executable(job_record_tests format_test.cpp going_on_test.cpp order_test.cpp placement_test.cpp states_test.cpp transitions_test.cpp)
 target_link_libraries(job_record_tests PRIVATE fdsm_launch GTest::gtest_main)
 add_test(NAME job.record COMMAND job_record_tests)
 

@@ -6,13 +6,11 @@ middle of step 13. In "lent" only one node was killed there, which ended the job
 
 import json
 import os
-import re
-import secrets
 import signal
-import tarfile
 from pathlib import Path
 
-from user import BUILD, FDSM, UserTest, attempt, cluster, own_subnet, python_on, run
+from golden import unpack
+from user import BUILD, FDSM, UserTest, attempt, cluster, python_on, run
 
 GOLDEN = Path(__file__).parent / "golden"
 STEPPER = BUILD / "bin" / "test-stepper"
@@ -28,20 +26,7 @@ sys.exit(0 if step else 3)
 
 class Released(UserTest):
     def unpack(self, release):
-        folder = self.folder / release
-        folder.mkdir(mode=0o700)
-        with tarfile.open(GOLDEN / f"{release}.tar.xz") as archive:
-            for member in filter(tarfile.TarInfo.isfile, archive):
-                (folder / member.name).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-                (folder / member.name).touch(mode=0o600)
-                (folder / member.name).write_bytes(archive.extractfile(member).read())
-        (folder / "key").touch(mode=0o600)
-        (folder / "key").write_text(secrets.token_hex(32) + "\n")
-        # Other runs of this test have the same ports.
-        address = own_subnet() + "1"
-        description = folder / "cluster.toml"
-        description.write_text(re.sub(r"127\.[0-9.]+", address, description.read_text()))
-        return folder
+        return unpack(GOLDEN / f"{release}.tar.xz", self.folder / release)
 
     def start(self, release):
         return self.enterContext(cluster(self.unpack(release)))

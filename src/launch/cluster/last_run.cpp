@@ -16,7 +16,7 @@ std::filesystem::path LastRun::note(const std::filesystem::path& notes, std::uin
 
 std::optional<LastRun> LastRun::read(const std::filesystem::path& note) {
   LastRun last;
-  std::istringstream text{read_file(note).value_or("")};
+  std::istringstream text{read_own_file(note).value_or("")};
   return text >> last.cluster >> last.hosts ? std::optional{last} : std::nullopt;
 }
 

@@ -62,7 +62,7 @@ Replacement::Need Replacement::need(const ClusterConfig& config,
   }
   if (!applies_to(config)) return Need::none;
   if (may_start_over && is_left_over(config)) return Need::new_cluster;
-  if (read_file(next_note(config))) return Need::next_hosts;
+  if (read_own_file(next_note(config))) return Need::next_hosts;
   if (!keeps_quorum(config, listed)) {
     if (!may_start_over) return Need::none;
     // If new hosts take the places of all that are gone, the cluster itself finds out what it has lost.
@@ -81,9 +81,9 @@ Result<ClusterConfig> Replacement::next(const ClusterConfig& config,
   std::vector<std::string> move{note.filename()};
   for (const HostConfig& node : own.hosts) move.push_back(node.address);
   own.move = static_cast<std::uint32_t>(digest_of(move)) | 1;
-  if (!read_file(note)) FDSM_TRY(write_private_file(note, to_toml(own), IfExists::keep));
+  if (!read_own_file(note)) FDSM_TRY(write_private_file(note, to_toml(own), IfExists::keep));
   const auto first =
-      read_file(note).and_then([&](const std::string& text) { return parse_cluster(text, note); });
+      read_own_file(note).and_then([&](const std::string& text) { return parse_cluster(text, note); });
   FDSM_TRY(first);
   if (first->id != config.id || first->move == config.move || first->hosts.size() < config.hosts.size())
     return fail(note.string() + " does not follow this cluster's description; remove it");
@@ -131,7 +131,7 @@ void Replacement::invite(const ClusterConfig& config) const {
   const std::string text =
       fmt::format("# {} {}\n{}", mark_of_step(), digest_of({folder_.root}), to_toml(config));
   // An older note would have this cluster taken for one that is left over.
-  if (read_file(latest_note()) != text && !write_private_file(latest_note(), text))
+  if (read_own_file(latest_note()) != text && !write_private_file(latest_note(), text))
     ::unlink(latest_note().c_str());
 }
 
@@ -146,7 +146,7 @@ std::optional<ClusterConfig> Replacement::invitation() const {
 }
 
 std::optional<Replacement::Latest> Replacement::latest() const {
-  const std::string text = notes_.empty() ? "" : read_file(latest_note()).value_or("");
+  const std::string text = notes_.empty() ? "" : read_own_file(latest_note()).value_or("");
   Latest last;
   if (char comment = 0; !(std::istringstream{text} >> comment >> last.step >> last.path)) return std::nullopt;
   const auto config = parse_cluster(text, latest_note());

@@ -22,8 +22,8 @@ void write_note(const fs::path& note, std::string_view text) {
   if (!note.empty()) (void)write_private_file(note, text);
 }
 void remove_note(const fs::path& note) { ::unlink(note.c_str()); }
-bool has_note(const fs::path& note) { return ::access(note.c_str(), F_OK) == 0; }
-std::string read_note(const fs::path& note) { return read_file(note).value_or(""); }
+bool has_note(const fs::path& note) { return is_own_file(note); }
+std::string read_note(const fs::path& note) { return read_own_file(note).value_or(""); }
 
 std::string founders_of(const ClusterConfig& config) {
   std::set<std::string> names;
@@ -111,7 +111,8 @@ std::string Whereabouts::later_run(const Site& site) const {
   // On the same hosts, only the user can have put another folder in its place.
   if (!last || last->cluster == site.config.id || last->hosts == hosts_of(site)) return "";
   return fmt::format(
-      "this job has since run on {}, and {} here is left from an earlier run. To continue the later one, "
+      "this job has since run on other hosts, {}, and {} here is left from an earlier run. To continue the "
+      "later one, "
       "ask for those hosts. To start over, give --fresh in a new submission. To go on with the earlier one, "
       "remove {}",
       last->hosts, site.folder.root.string(), last_run_note(site).string());
