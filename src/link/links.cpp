@@ -250,8 +250,10 @@ void Links::pass_on(Batch batch) {
   const bool first_hop = batch.via == context_.self.node && batch.waypoints.empty();
   if (batch.way == Way::gateway && batch.detours == 0) {
     ++context_.counters.batches_as_gateway;
-    Link& onward = link(
-        first_hop && !context_.same_machine(next) ? routes_.gateways().at(next, context_.self.node) : next);
+    const NodeId far =
+        first_hop && !context_.same_machine(next) ? routes_.gateways().at(next, context_.self.node) : next;
+    // Each sender would otherwise have to find out for itself that the other gateway is gone.
+    Link& onward = link(far != next && routes_.take_as_gateway(far) ? far : next);
     onward.enclosures.push_back(std::move(batch));
     return depart_soon(onward);
   }

@@ -11,6 +11,11 @@ class Patience {
  public:
   /// `own` is what this node adds because it is overloaded itself.
   [[nodiscard]] Duration grace(Duration own) const { return gone_ ? Duration{} : std::max(own, grace_); }
+  /// It has grace, and it or its deputy has been heard lately.
+  [[nodiscard]] bool overloaded(const Context& context) const {
+    return grace({}) > Duration{} &&
+           context.now - std::max(heard_at_, answered_at_) < context.timing.lease + grace({});
+  }
 
   /// The node's newest batch has come, and asks for so much. Its deputy may be `known` to answer others.
   void take_request(const Context& context, Duration wanted, bool known);

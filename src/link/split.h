@@ -24,13 +24,17 @@ class Split {
     *entry = {machine, context.now + leases * context.timing.lease};
   }
 
+  /// A node in reach is overloaded. It may be the bridge, and those behind it then need time to be heard.
+  void note_overload(const Context& context) { overloaded_until_ = context.now + context.timing.lease; }
+
   /// How long after its lease a node keeps its rights. A split with no bridge earns nothing, and nor does a
-  /// node that has been renewed since many were last silent.
+  /// node that has been renewed since many were last silent. Behind a bridge that keeps up, silence is a cut.
   [[nodiscard]] Duration patience(const Context& context, Time renewed_at) const {
     const Duration span = leases * context.timing.lease;
     const bool earned = renewed_at + span <= silent_until_;
     const Time bridged_until = std::ranges::min(bridged_, {}, &Bridged::until).until;
-    return earned && context.now < std::min(silent_until_, bridged_until) ? span : Duration{};
+    const Time until = std::min({silent_until_, bridged_until, overloaded_until_});
+    return earned && context.now < until ? span : Duration{};
   }
 
  private:
@@ -43,6 +47,7 @@ class Split {
   };
 
   Time silent_until_{};
+  Time overloaded_until_{};
   std::array<Bridged, least_machines> bridged_;  ///< The latest.
 };
 

@@ -122,6 +122,7 @@ void Links::tick() {
         !overdue(link, link.lease.heard_at())) {
       ++context_.counters.deputies_unheard;
     }
+    if (context_.grace > Duration{} || link.patience.overloaded(context_)) split_.note_overload(context_);
     if (link.tenant) look_after_tenant(link);
     const Duration silence = now - link.lease.heard_at();
     if (link.patience.awaits_answer() && silence > context_.timing.fading &&

@@ -74,6 +74,7 @@ struct Route {
   Time connected_until{};  ///< Until then the direct way needs no dial.
   Time busy_until{};       ///< Each batch of messages moves it on.
   Time carried_at{};       ///< When a batch last went through another node.
+  Time gateway_until{};    ///< Until then it is watched as a gateway.
   bool is_hop = false;     ///< Other routes have lately depended on the direct way to this peer.
 
   /// The search for a way, while none works.

@@ -8,6 +8,7 @@ namespace {
 
 /// The transport closes a connection that is idle for two minutes.
 constexpr Duration connection_life = std::chrono::seconds{100};
+constexpr int gateway_leases = 8;
 constexpr std::array priced_ways{Way::direct, Way::row, Way::column, Way::relay};
 
 /// One end's row is the other's column.
@@ -172,14 +173,21 @@ bool Routes::try_gateways(Route& route, const Cargo& cargo, RoutePlan& plan) {
   if (!rounds_.active() || !(light || follows)) return false;
   const std::optional<NodeId> hop = gateways_.first_hop(route.peer);
   if (!hop) return false;
-  if (context_.same_machine(*hop)) use_as_hop(*hop);
-  if (doubtful(*hop)) return false;
+  if (!take_as_gateway(*hop)) return false;
   const Trail& trail = route[Way::gateway];
   if (!suspect(route, Way::gateway) && trail.echoed >= route.doubted)
     return plan.path = {Way::gateway, *hop}, true;
   if (context_.now - trail.sent_at > 2 * context_.timing.lease && probes_.take(route.peer))
     plan.trials.push_back({Way::gateway, *hop});
   return false;
+}
+
+// Its heartbeats outlast the lull in which all wait for a failed node's lease, since it may be that node.
+bool Routes::take_as_gateway(NodeId node) {
+  Route& route = this->route(node);
+  route.gateway_until = context_.now + gateway_leases * context_.timing.lease;
+  return !doubtful(node) && route.heard_at != Time{} &&
+         context_.now - route.heard_at < context_.timing.fading + route.grace + slack(route);
 }
 
 // The way that would be the cheapest is tried again, less often the longer it has failed.
@@ -250,7 +258,7 @@ bool Routes::abandoned(NodeId peer, Way way) {
 std::vector<NodeId> Routes::hops() {
   std::vector<NodeId> nodes;
   for (Route& route : routes_.awake()) {
-    if (std::exchange(route.is_hop, false)) nodes.push_back(route.peer);
+    if (std::exchange(route.is_hop, false) || context_.now < route.gateway_until) nodes.push_back(route.peer);
   }
   return nodes;
 }

@@ -49,6 +49,8 @@ class Routes {
   /// Where other nodes' batches for that peer go next. Their senders cannot see that this hop is broken.
   [[nodiscard]] NodeId onward(NodeId peer);
   [[nodiscard]] Gateways& gateways() { return gateways_; }
+  /// True if that gateway is known to be there. It is watched from now on.
+  [[nodiscard]] bool take_as_gateway(NodeId node);
   /// As a batch leaves. A trial shares its number with the next batch that is not one.
   void stamp(Batch& batch, Path path);
 

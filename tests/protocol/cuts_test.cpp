@@ -266,6 +266,21 @@ TEST(Cuts, ALargeSplitEndsNoWriterWhenItsBridgeIsThenStarved) {
   EXPECT_EQ(story.cluster().total(&Counters::fences), 0U);
 }
 
+TEST(Cuts, HostsThatHaveLostTheirBridgeCostOneFailure) {
+  for (const bool dies : {false, true}) {
+    Story story{66};
+    const std::vector<NodeId> others = story.bystanders();
+    std::set<NodeId> group(others.begin(), others.begin() + 8);
+    for (const NodeId node : group) ASSERT_TRUE(story.store(story.map(node), 1 + raw(node)));
+    const NodeId bridge = others[40];
+    story.fabric().isolate(group);
+    for (const NodeId node : group) story.fabric().heal_within({node, bridge});
+    story.wait(Story::lease);
+    dies ? story.destroy(bridge) : story.fabric().isolate(group);
+    EXPECT_TRUE(story.write(others[20], 100)) << dies;
+  }
+}
+
 TEST(Cuts, ASplitThatHasHealedAddsNothingToTheNextFailure) {
   constexpr std::uint16_t hosts = 66;
   Story story{hosts};
@@ -283,6 +298,7 @@ TEST(Cuts, ASplitThatHasHealedAddsNothingToTheNextFailure) {
   story.fabric().heal_within({reader, relay});
   ASSERT_EQ(story.read(reader), 0U);
   ASSERT_TRUE(story.store(story.map(writer), 1));
+  story.host(story.keepers()[4]).starve();  // Without an overloaded node, no split earns patience.
   story.destroy(writer);
   EXPECT_TRUE(story.write(reader, 2));
 }
@@ -297,6 +313,7 @@ TEST(Cuts, OneHostsRelayDoesNotMakeASplitOfMachinesThatDieTogether) {
   story.wait(2 * Story::lease);
   const auto doomed = std::span{others}.first(6);
   for (const NodeId node : doomed) ASSERT_TRUE(story.store(story.map(node), 1 + raw(node)));
+  story.host(story.keepers()[4]).starve();
   for (const NodeId node : doomed) story.destroy(node);
   EXPECT_TRUE(story.write(others[13], 100));
 }

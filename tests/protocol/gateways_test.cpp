@@ -28,6 +28,17 @@ class Gateway : public testing::Test {
     return story.store(mapper, value) && story.read(reader) == value;
   }
 
+  void expect_no_search_after_a_death(Duration unused_for = {}) {
+    ASSERT_TRUE(exchange() && exchange());
+    ASSERT_EQ(hops, way);
+    story.wait(unused_for);
+    story.pause(NodeId{40});
+    story.wait(Story::bound);
+    const Time began = story.now();
+    ASSERT_TRUE(exchange());
+    EXPECT_LT((story.now() - began) / 1ms, Story::lease / 10 / 1ms);
+  }
+
   static constexpr NodeId writer{0};
   static constexpr NodeId reader{41};
   const std::set<std::pair<NodeId, NodeId>> way{
@@ -59,6 +70,17 @@ TEST_F(Gateway, OneThatHasCrashedIsTriedAgain) {
     ASSERT_TRUE(exchange());
   EXPECT_EQ(hops, way);
 }
+
+TEST_F(Gateway, OnesThatLoseBatchesAreLeft) {
+  ASSERT_TRUE(exchange() && exchange());
+  story.lose([](NodeId, NodeId, const Batch& batch) { return batch.way == Way::gateway; });
+  EXPECT_TRUE(exchange() && exchange());
+}
+
+// The first message after a failure's lease has run out has no time left for a search.
+TEST_F(Gateway, OneThatDiedInALullDelaysNobodyAfterIt) { expect_no_search_after_a_death(); }
+
+TEST_F(Gateway, NorDoesOneThatNobodyHasLatelyUsed) { expect_no_search_after_a_death(9 * Story::lease); }
 
 }  // namespace
 }  // namespace fdsm::sim
