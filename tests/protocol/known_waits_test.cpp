@@ -5,10 +5,10 @@
 namespace fdsm::sim {
 namespace {
 
-Task store_often(Process& process) {
+Task store_often(Process& process, Address word = Story::word) {
   for (std::uint64_t value = 1;; ++value) {
-    co_await process.touch(Story::word.page, Access::write);
-    process.store(Story::word, value);
+    co_await process.touch(word.page, Access::write);
+    process.store(word, value);
     co_await process.sleep(10ms);
   }
 }
@@ -157,7 +157,22 @@ TEST(KnownWaits, WritesOnVerySlowDisksStarveNoLoadOfTwoPages) {
       written.story.wait(round * 137ms);
     }
   }
-  KNOWN_ISSUE("load-of-two-pages-starves", loaded);
+  EXPECT_TRUE(loaded);
+}
+
+TEST(KnownWaits, QueuesAtBothPagesStarveNoUseOfTwoPages) {
+  for (const Access access : {Access::read, Access::write}) {
+    for (const auto& [at_lower, latency] : {std::pair{0U, 30ms}, {0U, 150ms}, {7U, 250ms}}) {
+      WrittenPages written{{1, 2}, false, latency};
+      for (std::size_t index = 0; index < 7 + at_lower; ++index) {
+        Process& storer = written.story.map(written.hosts[3 + index]);
+        storer.start_thread(store_often(storer, {written.pages.at(index < 7 ? 1 : 0), 1 + index}));
+      }
+      written.story.wait(1s);
+      for (int round = 0; round < 3; ++round)
+        ASSERT_TRUE(written.used_within(access, 100 * latency)) << raw(access) << ", " << latency / 1ms;
+    }
+  }
 }
 
 TEST(KnownWaits, LoadOfTwoPagesKeepsTheLowerOnlyBrieflyIfTheHigherNeverComes) {
