@@ -14,6 +14,9 @@
 namespace fdsm::job {
 namespace {
 
+constexpr int leases_for_record = 16;
+constexpr Duration least_wait_for_record = std::chrono::seconds{20};
+
 template <class Number>
 bool read_variable(const char* name, Number& number) {
   const char* text = std::getenv(name);
@@ -103,7 +106,17 @@ Tried<> Participant::enter_alone() {
   std::optional<Era> era = connection_.era();
   if (!era) return tl::unexpected{Outcome::unavailable};
   if (!era->informed) {
-    const auto record = read_record(connection_);
+    // The caller has no handle yet, on which it could set a timeout or interrupt this.
+    const auto patience = std::chrono::ceil<std::chrono::seconds>(
+        std::max<Duration>(leases_for_record * connection_.lease(), least_wait_for_record));
+    const auto record = read_record(connection_, patience);
+    if (!record && record.error() == Outcome::unavailable && connection_.era()) {
+      fail(Outcome::unavailable,
+           "the job record, which says whether the block may be used, has not been read since the cluster "
+           "started, and its keepers did not serve it within " +
+               std::to_string(patience.count()) +
+               " s; `fdsm status` names the hosts that must return. Then attach again");
+    }
     JOB_TRY(record);
     era = record->era();
   }

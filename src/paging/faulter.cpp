@@ -1,6 +1,6 @@
 #include "paging/faulter.h"
 
-#include <fcntl.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <charconv>
@@ -84,10 +84,8 @@ Awaited Faulter::progress() {
 }
 
 bool Faulter::runs_elsewhere() {
-  if (!status_) status_ = open_file("stat");
   std::array<char, 1024> buffer{};
-  const ssize_t length = ::pread(status_.get(), buffer.data(), buffer.size(), 0);
-  std::string_view text{buffer.data(), static_cast<std::size_t>(std::max<ssize_t>(length, 0))};
+  std::string_view text = files_->read(pid_, thread_, "stat", buffer);
   // The processor is the 37th field after the thread's name, which may itself contain anything.
   text.remove_prefix(text.rfind(')') + 1);
   for (int field = 0; field < 37; ++field) text.remove_prefix(text.find(' ') + 1);
@@ -96,25 +94,16 @@ bool Faulter::runs_elsewhere() {
          processor != ::sched_getcpu();
 }
 
-Fd Faulter::open_file(const char* name) const {
-  const std::string path = "/proc/" + std::to_string(pid_) + "/task/" + std::to_string(thread_) + "/" + name;
-  return Fd{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
-}
-
 bool Faulter::faulted_on(PageId page) const { return std::ranges::find(recent_, page) != recent_.end(); }
 
 std::optional<Faulter::Schedule> Faulter::read_schedule() {
-  if (!statistics_) statistics_ = open_file("schedstat");
-  std::array<char, 80> text{};
-  const ssize_t length = ::pread(statistics_.get(), text.data(), text.size(), 0);
-  if (length <= 0) {
-    statistics_.reset();
-    return std::nullopt;
-  }
+  std::array<char, 80> buffer{};
+  const std::string_view text = files_->read(pid_, thread_, "schedstat", buffer);
+  if (text.empty()) return std::nullopt;
   // Nanoseconds run, nanoseconds kept waiting, and turns on a processor.
   std::array<std::uint64_t, 3> fields{};
   const char* at = text.data();
-  const char* const end = at + length;
+  const char* const end = at + text.size();
   for (auto& field : fields) at = std::min(std::from_chars(at, end, field).ptr + 1, end);
   if (fields[2] == 0) return std::nullopt;  // The kernel keeps no such statistics.
   return Schedule{.ran = Duration{fields[0]}, .turns = fields[2]};

@@ -4,13 +4,14 @@
 #include <optional>
 
 #include "core/ports.h"
+#include "paging/thread_files.h"
 #include "paging/userfault.h"
 
 namespace fdsm {
 
 class Faulter {
  public:
-  Faulter(int pid, int thread) : pid_(pid), thread_(thread) {}
+  Faulter(ThreadFiles& files, int pid, int thread) : files_(&files), pid_(pid), thread_(thread) {}
 
   [[nodiscard]] int thread() const { return thread_; }
   /// The fault that it sleeps in, if any.
@@ -34,12 +35,12 @@ class Faulter {
   };
 
   [[nodiscard]] std::optional<Schedule> read_schedule();
-  [[nodiscard]] Fd open_file(const char* name) const;
   /// The kernel has put the thread on a processor other than the caller's.
   [[nodiscard]] bool runs_elsewhere();
   [[nodiscard]] Awaited progress();
   [[nodiscard]] bool faulted_on(PageId page) const;
 
+  ThreadFiles* files_;
   int pid_;
   int thread_;
   Phase phase_ = Phase::done;
@@ -48,8 +49,6 @@ class Faulter {
   std::array<std::optional<PageId>, 4> recent_;
   /// It has come back to one of them, as an instruction does that needs several pages at once.
   bool circling_ = false;
-  Fd statistics_;
-  Fd status_;
   Time woken_at_{};
   Schedule when_woken_;
   Time seen_running_ = never;

@@ -1,5 +1,6 @@
 #include "programs/listener.h"
 
+#include <sys/eventfd.h>
 #include <sys/stat.h>
 
 #include "system/clock.h"
@@ -10,6 +11,8 @@ namespace {
 
 // Without descriptors to spare, the socket would be readable for ever.
 constexpr Duration accept_pause = std::chrono::milliseconds{100};
+
+Fd any_descriptor() { return Fd{::eventfd(0, EFD_CLOEXEC)}; }
 
 }  // namespace
 
@@ -29,6 +32,7 @@ Result<> ProgramListener::open(const std::string& path) {
   }
   path_ = path;
   socket_ = std::move(socket);
+  spare_ = any_descriptor();
   return poller_.watch(socket_.get(), EPOLLIN, [this](std::uint32_t) { accept(); });
 }
 
@@ -39,7 +43,18 @@ void ProgramListener::tend() {
 }
 
 void ProgramListener::accept() {
-  Fd socket{::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK)};
+  const auto next = [&] {
+    return Fd{::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK)};
+  };
+  if (!spare_) spare_ = any_descriptor();
+  Fd socket = next();
+  // An attach has no timeout, and the programs that have the descriptors may stay for ever.
+  if (!socket && (errno == EMFILE || errno == ENFILE) && spare_) {
+    spare_.reset();
+    next().reset();
+    spare_ = any_descriptor();
+    return warn_("turned a program away: this node has too many open files; raise its `ulimit -n`");
+  }
   if (!socket) {
     if (errno == EAGAIN || errno == EINTR || errno == ECONNABORTED) return;
     warn_(fail_errno("cannot accept a program").value().message);

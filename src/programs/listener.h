@@ -35,6 +35,7 @@ class ProgramListener {
   Warn warn_;
   std::string path_;
   Fd socket_;
+  Fd spare_;  ///< Its number takes a caller off the queue when no other is free.
   Time accept_again_ = never;
 };
 

@@ -24,7 +24,8 @@ TEST(Faulter, APageIsAwaitedUntilItsThreadHasRun) {
   };
   until_stopped();
 
-  Faulter thread{child, child};
+  ThreadFiles files;
+  Faulter thread{files, child, child};
   thread.wait_for({.page = PageId{3}});
   EXPECT_EQ(thread.awaits(PageId{3}), Awaited::no);
   thread.about_to_wake();
@@ -41,7 +42,8 @@ TEST(Faulter, APageIsAwaitedUntilItsThreadHasRun) {
 }
 
 TEST(Faulter, AThreadThatMovesOnHoldsNothingBack) {
-  Faulter thread{::getpid(), ::gettid()};
+  ThreadFiles files;
+  Faulter thread{files, ::getpid(), ::gettid()};
   for (const std::uint64_t page : {1, 2, 3}) {
     thread.wait_for({.page = PageId{page}});
     EXPECT_EQ(thread.awaits(PageId{page - 1}), Awaited::no);
