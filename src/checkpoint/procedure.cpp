@@ -1,8 +1,18 @@
 #include "checkpoint/procedure.h"
 
+#include <bit>
+
 #include "record/events.h"
 
 namespace fdsm {
+namespace {
+
+/// It must fit in four bits, however many nodes compete.
+std::uint8_t seniority_after(std::uint32_t overtakers) {
+  return static_cast<std::uint8_t>(std::bit_width(std::min(overtakers, 1U << 14)));
+}
+
+}  // namespace
 
 void Procedure::enter(Phase next) {
   const Phase last = std::exchange(phase_, next);
@@ -52,15 +62,32 @@ Task Procedure::replicate(Saving saving) {
 
 // Any node that takes no part may have stores that belong in the checkpoint, and would take its next writes
 // for part of it.
+// Its checkpoint may have been given up.
+Task Procedure::await_end_of(BlockState closing) {
+  const Context& context = parts_.context;
+  const int leases = 1 << std::min(closing.tries(), most_doublings_of_a_wait);
+  for (const Time until = context.now + leases * context.timing.lease;
+       context.era.block == closing && context.now < until;)
+    co_await pause();
+  co_await read_record();
+}
+
 Task Procedure::commit(job::Commit& commit, bool others_write, const Change& change, const Check& check) {
   // Their stores wait meanwhile, or one could be in it without an earlier one. A restore has stopped them.
   const bool closes = others_write && !commit.for_restore;
   const Call flush = call::Flush{};
   job::Submitted closed;
   job::Submitted committed;
+  const std::uint32_t came_after = parts_.record.checkpoint;
   for (std::uint8_t tries = 0; going() && !committed.applied;) {
-    const job::Event close = job::CloseBlock{commit.attempt, Block::keeping, tries};
+    const std::uint8_t seniority = seniority_after(parts_.record.checkpoint - came_after);
+    const job::Event close = job::CloseBlock{commit.attempt, Block::keeping, tries, seniority};
     if (closes) co_await change(close, closed);
+    // Of those that share a closing only the quickest commits, which could be another each time.
+    if (going() && closed.record.block.seniority() > seniority) {
+      co_await await_end_of(closed.record.block);
+      if (parts_.record.block != closed.record.block) continue;
+    }
     if (closes) commit.closed = closed.record.block;
     if (going() && others_write) co_await make(flush);
     if (going() && closes) {
@@ -70,7 +97,8 @@ Task Procedure::commit(job::Commit& commit, bool others_write, const Change& cha
     }
     const job::Event conclude = commit;
     if (going()) co_await change(conclude, committed);
-    const bool too_slow = parts_.record.checkpoint == closed.record.checkpoint;
+    const bool too_slow = parts_.record.checkpoint == closed.record.checkpoint &&
+                          parts_.record.block.seniority() <= closed.record.block.seniority();
     if (too_slow && tries < most_doublings_of_a_wait) ++tries;
   }
   // This node knows of the commit, and need not wait until all do.

@@ -63,6 +63,8 @@ class Procedure : public Agent {
   Answer answer;
 
  private:
+  /// For a bounded time. It then reads the record.
+  Task await_end_of(BlockState closing);
   /// On one machine saves fill no network, but take the ranks' cores. Spread thinly, each would hold up all
   /// ranks.
   [[nodiscard]] bool yields(Saving saving) const {

@@ -23,7 +23,7 @@ Task Reopener::open_block() {
   const bool under_way = found.now == Block::restoring || found.now == Block::keeping;
   const Time patience =
       (found == block_ ? block_since_ : context_.now) +
-      (under_way ? 1 << std::min(found.tries, most_doublings_of_a_wait) : 0) * context_.settings.lease;
+      (under_way ? 1 << std::min(found.tries(), most_doublings_of_a_wait) : 0) * context_.settings.lease;
   while (context_.era.block == found && context_.now < patience) co_await agent_.pause();
   if (context_.era.block == found) {
     job::Submitted changed;

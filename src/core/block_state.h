@@ -34,13 +34,21 @@ enum class Block : std::uint8_t {
 struct BlockState {
   std::uint32_t changes = 0;  ///< Rises with each.
   Block now = Block::settled;
-  /// How often this checkpoint or restore has been called off. Each time it is waited for twice as long.
-  std::uint8_t tries = 0;
+  std::uint8_t claim = 0;  ///< Of the checkpoint or restore that has closed the block.
   std::uint16_t unused = 0;
+
+  /// Both are below 16.
+  [[nodiscard]] static std::uint8_t claim_of(int tries, int seniority) {
+    return static_cast<std::uint8_t>(seniority * 16 + tries);
+  }
+  /// How often it has been called off. Each time it is waited for twice as long.
+  [[nodiscard]] std::uint8_t tries() const { return claim % 16; }
+  /// Rises with the checkpoints that have overtaken it.
+  [[nodiscard]] std::uint8_t seniority() const { return claim / 16; }
 
   [[nodiscard]] BlockState followed_by(Block next) const { return {.changes = changes + 1, .now = next}; }
   auto operator<=>(const BlockState& other) const {
-    return std::tie(changes, now, tries) <=> std::tie(other.changes, other.now, other.tries);
+    return std::tie(changes, now, claim) <=> std::tie(other.changes, other.now, other.claim);
   }
   bool operator==(const BlockState& other) const { return std::is_eq(*this <=> other); }
 };

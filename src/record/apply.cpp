@@ -479,10 +479,12 @@ Verdict on(JobRecord& record, const ConcludeRestore& event) {
 
 Verdict on(JobRecord& record, const CloseBlock& event) {
   if (!entitled(record, event.attempt)) return overtaken;
-  const bool gives_way = record.block.now == Block::keeping && event.state == Block::restoring;
-  if (record.block.now != Block::settled && !gives_way) return accepted;
+  const bool gives_way = record.block.now == Block::keeping &&
+                         (event.state == Block::restoring || event.seniority > record.block.seniority());
+  if (gives_way) set_block(record, Block::settled);
+  if (record.block.now != Block::settled) return accepted;
   set_block(record, event.state);
-  record.block.tries = event.tries;
+  record.block.claim = BlockState::claim_of(event.tries, event.seniority);
   return accepted;
 }
 

@@ -33,7 +33,7 @@ void for_each_field(Record& r, Visit&& visit) {
   all(r.last_job.command_digest, r.last_job.program_digest, r.last_job.ranks, r.last_job.finished);
   all(r.surroundings, r.input, r.erasures.batch_job, r.erasures.requeues, r.erasures.count, r.erased_for);
   all(r.restores, r.moved_cells);
-  all(r.block.changes, r.block.now, r.block.tries, r.contents, r.has_checkpoint, r.step,
+  all(r.block.changes, r.block.now, r.block.claim, r.contents, r.has_checkpoint, r.step,
       r.changes_at_checkpoint, r.rewinding, r.load.target, r.load.names_before, r.load.names);
   all(r.unattached, r.cadence.max_lost, r.cadence.cost, r.cadence.uptime, r.cadence.between_failures);
   all(r.stop, r.lineage, r.origin, r.filling, r.branches, r.at_start, r.move, r.copy_seen, r.steps_before);

@@ -203,6 +203,7 @@ struct CloseBlock {
   std::uint32_t attempt = 0;
   Block state = Block::keeping;
   std::uint8_t tries = 0;
+  std::uint8_t seniority = 0;  ///< It takes the place of a checkpoint that has less.
 };
 /// Calls off the checkpoint or restore that has closed it so, unless a shard may have heard of the restore.
 struct ReopenBlock {

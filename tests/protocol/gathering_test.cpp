@@ -769,7 +769,7 @@ TEST(CompetingCheckpoints, LetTheSlowerNodeWrite) {
     ASSERT_TRUE(await(Block::keeping));
   }
   if (taken->has_value()) story.finish(written, 100ms);
-  KNOWN_ISSUE("competing-checkpoints-hold-writes", written->has_value());
+  EXPECT_TRUE(written->has_value());
   EXPECT_EQ(story.outcome(taken), Outcome::ok);
   EXPECT_EQ(story.outcome(written), Outcome::ok);
 }
