@@ -4,7 +4,7 @@ import contextlib
 import os
 import re
 import resource
-import signal
+import time
 from pathlib import Path
 
 import fdsm
@@ -46,6 +46,10 @@ class NodeLimits(UserTest):
                 found += [link] if re.search(pattern, os.readlink(link)) else []
         return found
 
+    def read_a_word(self):
+        with fdsm.attach(socket_of(self.dir)) as block:
+            self.assertEqual(block.read(0, 8), bytes(8))
+
     def load_in_threads(self, count, stride):
         program = c_program(self.folder, THREADS, "-pthread")
         loader = self.enterContext(Background(program, socket_of(self.dir), str(count), str(stride)))
@@ -64,7 +68,7 @@ class NodeLimits(UserTest):
         for _ in range(3):
             self.assertRaises(fdsm.Unavailable, fdsm.attach, socket_of(self.dir))
         resource.prlimit(self.pid(), resource.RLIMIT_NOFILE, limits)
-        fdsm.attach(socket_of(self.dir)).detach()
+        self.read_a_word()
 
     def test_the_table_of_pages_shrinks_as_they_leave(self):
         self.start("--size", "64G", "--memory", "1M", "--durability", "memory")
@@ -73,14 +77,12 @@ class NodeLimits(UserTest):
 
     def test_an_attach_ends_if_no_node_can_read_the_job_record(self):
         self.start("--size", "16M")
-        for node in range(5):
-            os.kill(self.pid(node), signal.SIGSTOP)
-        for node in range(5):
-            os.kill(self.pid(node), signal.SIGKILL)
-        attempt(FDSM, "cluster", "down", "--dir", self.dir)
+        run(FDSM, "cluster", "down", "--dir", self.dir)
         for node in range(2):
             run(FDSM, "cluster", "up", "--dir", self.dir, "--node", str(node))
+        while not socket_of(self.dir).exists():
+            time.sleep(0.05)
         with self.assertRaisesRegex(fdsm.Unavailable, "job record.*fdsm status"):
             fdsm.attach(socket_of(self.dir))
         run(FDSM, "cluster", "up", "--dir", self.dir)
-        fdsm.attach(socket_of(self.dir)).detach()
+        self.read_a_word()

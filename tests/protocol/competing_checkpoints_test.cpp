@@ -31,7 +31,6 @@ TEST(CompetingCheckpoints, NoneOfManyIsOvertakenForLong) {
   }
   const Time began = story.now();
   ASSERT_TRUE(story.wait_until([&] { return all.taken >= 300; }, 600s));
-  fmt::print("DEBUG {} {}\n", all.most_overtakers, (story.now() - began) / 1ms);
   EXPECT_LE(all.most_overtakers, 2U * hosts);
 }
 

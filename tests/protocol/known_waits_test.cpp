@@ -165,7 +165,7 @@ TEST(KnownWaits, QueuesAtBothPagesStarveNoUseOfTwoPages) {
     for (const auto& [at_lower, latency] : {std::pair{0U, 30ms}, {0U, 150ms}, {7U, 250ms}}) {
       WrittenPages written{{1, 2}, false, latency};
       for (std::size_t index = 0; index < 7 + at_lower; ++index) {
-        Process& storer = written.story.map(written.hosts[3 + index]);
+        Process& storer = written.story.map(static_cast<NodeId>((raw(written.hosts[0]) + 1 + index) % 24));
         storer.start_thread(store_often(storer, {written.pages.at(index < 7 ? 1 : 0), 1 + index}));
       }
       written.story.wait(1s);
@@ -208,6 +208,29 @@ TEST(KnownWaits, SixtyHostsTakeTheirTurnsAtOnePageInAboutASaveEach) {
   for (Process* writer : writers) writer->start_thread(store_once(*writer, stored));
   ASSERT_TRUE(story.wait_until([&] { return stored == writers.size(); }, Story::bound));
   EXPECT_LT(story.now() - began, 60 * save * 3 / 2);
+}
+
+// Each of the holder's stores waits for a turn of all the others.
+TEST(KnownWaits, WritersThatTakeNoLockDoNotKeepItsHolder) {
+  Story story{48};
+  const std::vector<NodeId> hosts = story.bystanders();
+  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().latency = 30ms;
+  const call::Lock lock{{LockSpace::program, 1}};
+  Process& holder = story.map(hosts[0]);
+  ASSERT_EQ(story.outcome(holder.call(lock)), Outcome::ok);
+  for (std::size_t index = 2; index < hosts.size(); ++index) {
+    Process& storer = story.map(hosts[index]);
+    storer.start_thread(store_often(storer, {Story::word.page, index}));
+  }
+  const Time began = story.now();
+  const Pending<Answer> next = story.begin(story.attach(hosts[1]).call(lock));
+  for (std::uint64_t value = 1; value <= 5; ++value) {
+    story.wait(50ms);
+    ASSERT_TRUE(story.store(holder, value, 10s));
+  }
+  ASSERT_EQ(story.outcome(holder.call(call::Unlock{lock.name})), Outcome::ok);
+  ASSERT_EQ(story.outcome(next), Outcome::ok);
+  KNOWN_ISSUE("holder-queues-behind-writers", story.now() - began <= 2 * Story::bound);
 }
 
 // The reset needs one of those two, which cannot know by itself that the writer's lease has run out.

@@ -1,6 +1,7 @@
 // Two nodes' links by themselves, with the clock and the network in the test's hands.
 #include "link/links.h"
 
+#include "../support/known_issue.h"
 #include "core/messages/runs.h"
 #include "link/weight.h"
 #include "story.h"
@@ -83,6 +84,15 @@ TEST_F(TwoLinks, BulkLeavesAfterOtherMessagesAndWaitsUntilItHasBeenRead) {
   other.turn(one, 1us);
   one.turn(other, 1us);
   EXPECT_NEAR(fill_window(), BulkWindow::narrow, 2 * page_size);
+}
+
+TEST_F(TwoLinks, ALeapOfThePeersClockIsNotTakenForAStandstill) {
+  round_trip(tick);
+  ASSERT_EQ(one.links.missed_time(), std::nullopt);
+  other.links.ping(one.context.self.node);
+  other.turn(one, other.context.timing.lease);
+  one.turn(other, 1us);
+  KNOWN_ISSUE("peers-clock-leaps", !one.links.missed_time());
 }
 
 TEST_F(TwoLinks, BulkHasAWideWindowWhileNothingElseMoves) {

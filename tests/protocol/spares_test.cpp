@@ -1,4 +1,5 @@
 // A host that has no rank cannot hold up the job for longer than its lease, however slow its link is.
+#include "../support/known_issue.h"
 #include "record/pages.h"
 #include "story.h"
 
@@ -42,6 +43,34 @@ TEST(Spares, ARecallWaitsOneLeaseForOneThatSomeKeepersStillHear) {
   EXPECT_LT(story.now() - recalled_at, Story::lease * 6 / 5);
   story.lose_nothing();
   EXPECT_TRUE(story.store(*story.ranks[0], 7));
+}
+
+/// The longest that a step of two ranks takes, once the link of their shard's steward is so much slower.
+Duration slowest_step(int slowness) {
+  Story story{8};
+  Uplinks& uplinks = story.fabric().limit({});
+  const std::vector<Process*> ranks = story.start_job({story.bystanders()[0], story.bystanders()[1]});
+  EXPECT_TRUE(story.all_call(ranks, restore(), 10s));
+  const NodeId spare = story.view().steward.node;
+  EXPECT_EQ(story.outcome(story.attach(spare).call(call::Lock{{LockSpace::control, 7}})), Outcome::ok);
+  uplinks.slow_down(spare, slowness);
+  Duration longest{};
+  for (std::uint64_t step = 1; step <= 40; ++step) {
+    const Time began = story.now();
+    EXPECT_TRUE(story.store(*ranks[step % 2], step, 60s));
+    EXPECT_TRUE(story.all_call(ranks, checkpoint(step), 60s));
+    longest = std::max(longest, story.now() - began);
+    story.wait(100ms);
+  }
+  return longest;
+}
+
+// The worst link is one that is just good enough for its lease, so many are tried.
+TEST(Spares, OneBehindACongestedLinkCostsAStepOneFailure) {
+  Duration longest{};
+  for (int slowness = 500; longest <= Story::bound && slowness < 20'000; slowness += slowness / 50)
+    longest = slowest_step(slowness);
+  KNOWN_ISSUE("congested-spare-stalls-step", longest <= Story::bound);
 }
 
 TEST(Spares, OneThatWasMissedIsNoLongerHeededAsASteward) {
