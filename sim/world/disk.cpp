@@ -43,6 +43,14 @@ void FakeDisk::put_record(ShardId shard, const Record& record) {
   if (!reached_) machine_.cluster().witness().recorded(shard, record.view);
 }
 
+void FakeDisk::put_handovers(std::uint32_t count) {
+  machine_.trace("disk handovers {}", count);
+  log_.emplace_back(Handovers{count});
+  machine_.later(latency, [this, entries = log_.size()] {
+    if (!failed_ && !full_) make_durable(entries);
+  });
+}
+
 void FakeDisk::commit(std::uint64_t ticket) {
   world_.require(ticket > last_ticket_, "contract: commit tickets must rise");
   last_ticket_ = ticket;
@@ -145,6 +153,8 @@ Recovered FakeDisk::recover() {
       shards[seal->shard].starts = seal->starts;
     } else if (const auto* accept = std::get_if<Accept>(&entry)) {
       shards[accept->shard].record = accept->record;
+    } else if (const auto* handovers = std::get_if<Handovers>(&entry)) {
+      recovered.handovers = handovers->count;
     }
   }
   for (auto& [id, shard] : shards) {

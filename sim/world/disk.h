@@ -29,7 +29,10 @@ class FakeDisk final : public Disk {
     ShardId shard;
     Record record;
   };
-  using Entry = std::variant<Put, Erase, Seal, Accept>;
+  struct Handovers {
+    std::uint32_t count;
+  };
+  using Entry = std::variant<Put, Erase, Seal, Accept, Handovers>;
 
  public:
   using Backup = std::vector<Entry>;
@@ -40,6 +43,7 @@ class FakeDisk final : public Disk {
   void erase(Handle handle) override;
   void put_seal(ShardId shard, Generation sealed, const Era& era, const Starts& starts) override;
   void put_record(ShardId shard, const Record& record) override;
+  void put_handovers(std::uint32_t count) override;
   void commit(std::uint64_t ticket) override;
   void load(std::uint64_t token, Handle handle) override;
 

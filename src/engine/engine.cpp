@@ -33,7 +33,7 @@ struct Engine::Parts {
   Context context;
   Links links{context};
   Directory directory{context};
-  Finder finder{context, links, directory};
+  Finder finder{context, links, directory, keeper};
   Keeper keeper;
   Steward steward{context, links, directory, finder, keeper, tenancies};
   Tenancies tenancies{context, links, directory, finder};

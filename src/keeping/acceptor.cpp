@@ -14,6 +14,12 @@ bool knows_start(const KeptShard& kept) {
   return kept.shelf.recorded().unanimous == start || std::ranges::count(kept.starts, start) != 0;
 }
 
+/// As take_seat() has marked it.
+Generation blank_until(const KeptShard& kept) {
+  const View& recorded = kept.shelf.recorded();
+  return recorded.generation == Generation{} ? recorded.seats[0].since : Generation{};
+}
+
 // Any start that it has sealed for may have left a record on another keeper, so a later seal must not hide
 // it.
 void note_starts(KeptShard& kept, const msg::Seal& seal, NodeId self) {
@@ -143,6 +149,8 @@ void Keeper::answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generat
                        .view = directory_.view(id),
                        .admitted = kept.admitted,
                        .intact = intact(kept),
+                       .blank_until = blank_until(kept),
+                       .first_start = first_start_,
                        .drained = kept.drained,
                        .wanted = kept.wanted,
                        .seated_by = kept.seated_by,

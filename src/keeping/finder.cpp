@@ -1,5 +1,7 @@
 #include "keeping/finder.h"
 
+#include "keeping/keeper.h"
+
 namespace fdsm {
 namespace {
 
@@ -13,8 +15,8 @@ Generation seating_of(const View& view) { return std::ranges::max(view.seats, {}
 
 }  // namespace
 
-Finder::Finder(Context& context, Links& links, Directory& directory)
-    : context_(context), links_(links), directory_(directory) {
+Finder::Finder(Context& context, Links& links, Directory& directory, const Keeper& keeper)
+    : context_(context), links_(links), directory_(directory), keeper_(keeper) {
   directory.follow([this](ShardId shard) {
     const auto search = searches_.find(shard);
     const View& view = directory_.view(shard);
@@ -54,7 +56,22 @@ void Finder::seek(ShardId shard, bool forgetful) {
 
 bool Finder::canvass(ShardId shard) {
   search(shard, Reach::all);
-  return unanswered(shard).size() <= spare_keepers;
+  return canvassed(shard);
+}
+
+std::size_t Finder::retiring(ShardId shard) const {
+  const auto search = searches_.find(shard);
+  const std::size_t gone = std::max(search == searches_.end() ? 0 : search->second.handovers,
+                                    keeper_.remembers(shard) ? keeper_.handovers() : 0);
+  const std::size_t retired = std::ranges::count(context_.hosts, true, &Host::retired);
+  return retired - std::min(retired, gone);
+}
+
+bool Finder::canvassed(ShardId shard) const {
+  const std::vector<NodeId> silent = unanswered(shard);
+  const std::size_t retired =
+      std::ranges::count_if(silent, [&](NodeId node) { return context_.host(node).retired; });
+  return silent.size() - retired + std::min(retired, retiring(shard)) <= spare_keepers;
 }
 
 bool Finder::may_be_lost(ShardId shard) const {
@@ -71,10 +88,12 @@ bool Finder::answered_since(NodeId node, Time time) const {
 std::vector<NodeId> Finder::unanswered(ShardId shard) const {
   const auto search = searches_.find(shard);
   const Time since = search == searches_.end() ? never : search->second.canvassed_since;
+  const bool all_handed_over = retiring(shard) == 0;
   std::vector<NodeId> nodes;
   for (std::size_t index = 0; index < context_.hosts.size(); ++index) {
     const auto node = static_cast<NodeId>(index);
-    if (!context_.host(node).retired && !context_.host(node).lost && !answered_since(node, since))
+    if (!(context_.host(node).retired && all_handed_over) && !context_.host(node).lost &&
+        !answered_since(node, since))
       nodes.push_back(node);
   }
   return nodes;
@@ -105,7 +124,7 @@ void Finder::tick() {
     search.canvassed_since = std::min(search.canvassed_since, now);
     newest_canvass = std::max(newest_canvass, search.canvassed_since);
     if (search.wanted_at > search.ended_at + context_.timing.resend && may_be_lost(shard) &&
-        unanswered(shard).size() <= spare_keepers) {
+        canvassed(shard)) {
       search.ended_at = now;
       ended_.insert(shard);
     }
@@ -131,13 +150,15 @@ void Finder::on(Peer /*from*/, const msg::Ended& ended) {
 }
 
 void Finder::on(Peer from, const msg::Seek& seek) {
-  msg::Found found{seek.asked_at};
+  if (keeper_.ignorant()) return;
+  msg::Found found{.asked_at = seek.asked_at, .handovers = keeper_.handovers()};
   for (const auto& [shard, seating] : seek.shards) {
     if (raw(shard) >= context_.layout.shards()) continue;
     const View& view = directory_.view(shard);
     if (seating_of(view) > seating &&
         (seek.shards.size() <= longest_open_question || seat_of(view.seats, context_.self.node)))
       found.views.push_back({shard, view});
+    if (found.handovers != 0 && keeper_.remembers(shard)) found.handed_over.push_back(shard);
   }
   links_.post(from.node, std::move(found));
 }
@@ -146,6 +167,10 @@ void Finder::on(Peer from, const msg::Found& found) {
   if (found.asked_at <= context_.now) answered_[from.node] = std::max(answered_[from.node], found.asked_at);
   for (const auto& [shard, view] : found.views) {
     if (raw(shard) < context_.layout.shards()) directory_.learn(shard, view);
+  }
+  for (const ShardId shard : found.handed_over) {
+    if (const auto search = searches_.find(shard); search != searches_.end())
+      search->second.handovers = std::max(search->second.handovers, found.handovers);
   }
 }
 

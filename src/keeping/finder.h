@@ -10,15 +10,17 @@
 
 namespace fdsm {
 
+class Keeper;
+
 class Finder {
  public:
-  Finder(Context& context, Links& links, Directory& directory);
+  Finder(Context& context, Links& links, Directory& directory, const Keeper& keeper);
 
   /// Call it with each question to that shard's keepers. It asks others too if those may have been replaced,
   /// and more of them if this node is `forgetful`: a first keeper that may have lost its record.
   void seek(ShardId shard, bool forgetful = false);
   /// Asks every host, for as long as it is called. True once all but two have answered and know of no later
-  /// keepers: of those, at least three would know.
+  /// keepers: of those, at least three would know. Retired hosts count until they have handed over.
   [[nodiscard]] bool canvass(ShardId shard);
   /// The hosts whose answers that canvass lacks.
   [[nodiscard]] std::vector<NodeId> unanswered(ShardId shard) const;
@@ -44,15 +46,20 @@ class Finder {
     Reach reach = Reach::one;
     Time canvassed_since = never;
     Time ended_at{};
+    std::uint32_t handovers = 0;  ///< The most that another host has vouched for.
   };
 
   Search& search(ShardId shard, Reach reach);
+  /// How many of the retired hosts may still keep it. Nobody knows which.
+  [[nodiscard]] std::size_t retiring(ShardId shard) const;
+  [[nodiscard]] bool canvassed(ShardId shard) const;
   [[nodiscard]] bool deserted(const View& view) const;
   [[nodiscard]] bool answered_since(NodeId node, Time time) const;
 
   Context& context_;
   Links& links_;
   Directory& directory_;
+  const Keeper& keeper_;
   std::map<ShardId, Search> searches_;
   std::map<NodeId, Time> answered_;  ///< When the last question that each has answered was asked.
   std::set<ShardId> ended_;

@@ -35,7 +35,9 @@ Keeper::Keeper(Context& context, Links& links, Directory& directory, const Recov
       links_(links),
       directory_(directory),
       intact_(recovered.intact),
-      first_start_(recovered.first_start) {
+      first_start_(recovered.first_start),
+      found_shards_(!recovered.shards.empty()) {
+  recover_handovers(recovered);
   for (const StoredShard& stored : recovered.shards) {
     KeptShard& kept = shard(stored.shard);
     kept.shelf.recover(stored.record);
@@ -517,6 +519,7 @@ void Keeper::tick() {
   if (context_.now - reviewed_at_ > context_.timing.lease) review_tenants();
   if (!keeping_) return;
   tend_damage();
+  review_handovers();
   for (auto& [id, kept] : shards_) {
     if (kept.recalling()) drain(id, kept);
   }

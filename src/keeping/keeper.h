@@ -111,6 +111,11 @@ class Keeper {
   [[nodiscard]] bool serving(ShardId shard) const;
   /// Its disk is not known to have lost anything of the shard.
   [[nodiscard]] bool intact(const KeptShard& kept) const;
+  /// Its folder could not be read, so it does not know what it has kept.
+  [[nodiscard]] bool ignorant() const { return !keeping_ && !intact_ && !found_shards_; }
+  /// How many of the retired hosts have left, for good, each shard that it `remembers`.
+  [[nodiscard]] std::uint32_t handovers() const { return handovers_; }
+  [[nodiscard]] bool remembers(ShardId shard) const;
   /// Its tenants take long to recall.
   [[nodiscard]] bool crowded(const KeptShard& kept) const {
     return std::max(kept.tenants.size(), subscribers_.count()) > context_.settings.crowd;
@@ -167,6 +172,8 @@ class Keeper {
   void seek_good_copy(const PageVersion& subject);
   void tend_damage();
   void review_tenants();
+  void recover_handovers(const Recovered& recovered);
+  void review_handovers();
   /// Ends a registration for good if its lease has run out.
   bool over(Peer tenant, Registration& registration);
   [[nodiscard]] bool misses(const KeptShard& kept, Peer tenant, const Registration& registration) const;
@@ -183,7 +190,10 @@ class Keeper {
   Time reviewed_at_{};
   const bool intact_;
   const bool first_start_;
+  const bool found_shards_;
   bool keeping_ = true;
+  std::uint32_t handovers_ = 0;
+  std::optional<std::uint32_t> stored_handovers_;
   std::map<ShardId, KeptShard> shards_;
   std::map<Peer, std::deque<Unconfirmed>> unconfirmed_;
   std::deque<Reply> replies_;

@@ -103,6 +103,8 @@ void Reset::on(Peer from, const msg::Recalled& recalled) {
   if (overtaken || (late && (member->answered() || !counts))) return;
   member->peer = from;
   member->recalled = recalled;
+  // Its disk was blank when it was offered a later seat, so it has lost all that it kept in this one.
+  if (seat < keeper_count && view_.seats[seat].since < recalled.blank_until) member->recalled.intact = false;
   member->counts = counts;
   if (late) {
     member->joined = member->late = true;
@@ -170,12 +172,11 @@ std::optional<std::size_t> Reset::newcomer() const {
   return counting == quorum - 1 && awaits_the_absent ? found : std::nullopt;
 }
 
-// Three of them recorded their first replacement, if there was one. That is more than two old copies of a
-// disk can hide, but a keeper that has left may lose its disk at any time, and is not one of the shard's two
-// losses.
+// A keeper that has left may lose its disk or get an old one back at any time, and is not one of the shard's
+// two losses. So five that have restarted can never show by themselves that the shard is still theirs.
 bool Reset::still_its_keepers() {
-  const auto has_its_disk = [](const Member& member) { return member.recalled.intact; };
-  if (std::ranges::all_of(std::span(members_).first(keeper_count), has_its_disk) || finder_.canvass(shard_))
+  const auto is_new = [](const Member& member) { return member.recalled.first_start; };
+  if (std::ranges::all_of(std::span(members_).first(keeper_count), is_new) || finder_.canvass(shard_))
     return true;
   obstacle_ = {shard_, finder_.unanswered(shard_)};
   return false;

@@ -31,7 +31,7 @@ Recovered Catalogue::recover(Broken broken) {
     }
   }
 
-  Recovered recovered;
+  Recovered recovered{.handovers = witness_.handovers()};
   for (const auto& [shard, id] : seals_) {
     const Seal seal = decode_seal(log_.read({&id, 1}).front());
     shards[shard] = {.sealed = seal.sealed, .era = seal.era, .starts = seal.starts};

@@ -28,6 +28,9 @@ struct PutRecord {
   ShardId shard{};
   std::unique_ptr<Record> record;
 };
+struct PutHandovers {
+  std::uint32_t count = 0;
+};
 struct Commit {
   std::uint64_t ticket = 0;
 };
@@ -37,7 +40,7 @@ struct Load {
 };
 }  // namespace request
 using Request = std::variant<request::Put, request::Erase, request::SetAside, Seal, request::PutRecord,
-                             request::Commit, request::Load>;
+                             request::PutHandovers, request::Commit, request::Load>;
 
 /// For one thread. Calls block, and throw as the log's do. A round of work is apply() for each request,
 /// then commit(), load() until none is left, and finish_round().
@@ -92,6 +95,7 @@ class Catalogue {
   void handle(const request::SetAside& aside);
   void handle(const Seal& seal);
   void handle(const request::PutRecord& put);
+  void handle(const request::PutHandovers& put) { witness_.note_handovers(put.count); }
   void handle(const request::Commit& commit);
   void handle(const request::Load& load);
   /// The old entry goes at the end of the round, after any load that asked for it.

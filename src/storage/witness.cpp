@@ -1,5 +1,6 @@
 #include "storage/witness.h"
 
+#include <array>
 #include <random>
 #include <utility>
 
@@ -59,6 +60,19 @@ std::uint64_t Witness::running_on() {
 
 void Witness::note_running_on(std::uint64_t place) {
   attempt([&] { device_->write(sizeof note_, std::as_bytes(std::span(&place, 1))); });
+}
+
+std::optional<std::uint32_t> Witness::handovers() {
+  std::array<std::uint32_t, 2> words{};
+  device_->read_patiently(handovers_offset, std::as_writable_bytes(std::span(words)));
+  if (words == decltype(words){}) return std::nullopt;
+  return words[0] == ~words[1] ? words[0] : 0;
+}
+
+void Witness::note_handovers(std::uint32_t count) {
+  const std::array words{count, ~count};
+  device_->write_patiently(handovers_offset, std::as_bytes(std::span(words)), await_room_);
+  device_->sync();
 }
 
 void Witness::sync() {

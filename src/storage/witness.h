@@ -2,6 +2,8 @@
 // a torn tail, and a log that was cut short like a younger one.
 #pragma once
 
+#include <optional>
+
 #include "storage/device.h"
 
 namespace fdsm::storage {
@@ -29,6 +31,8 @@ class Witness {
   /// is only advice to the next start, so errors are passed over.
   [[nodiscard]] std::uint64_t running_on();
   void note_running_on(std::uint64_t place);
+  [[nodiscard]] std::optional<std::uint32_t> handovers();
+  void note_handovers(std::uint32_t count);
   /// Writes the note again if the stored one is damaged or cannot be read.
   void scrub();
   void check_name() { device_->check_name(); }
@@ -39,6 +43,8 @@ class Witness {
     std::uint64_t salt = 0;
     std::uint64_t sequence = 0;
   };
+  /// The count and its complement follow the note and the place.
+  static constexpr std::uint64_t handovers_offset = sizeof(Note) + sizeof(std::uint64_t);
   static void write(Device& device, Note note, std::uint64_t owner, const AwaitRoom& await_room = {});
 
   std::unique_ptr<Device> device_;

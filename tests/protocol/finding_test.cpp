@@ -118,6 +118,99 @@ TEST(Finding, KeepersThatWereReplacedLongAgoWaitForTheirSuccessors) {
   EXPECT_EQ(story.read(first[1], 20s), 8U);
 }
 
+TEST(Finding, FormerKeepersWithDisksFromABackupWaitForTheirSuccessorsRetiredOrNot) {
+  for (const bool retired : {false, true}) {
+    SCOPED_TRACE(retired);
+    Story story{10};
+    const std::vector<NodeId> first = story.keepers();
+    const std::vector<NodeId> others = story.bystanders();
+    ASSERT_TRUE(story.write(first[0], 7));
+    std::map<NodeId, FakeDisk::Backup> backups;
+    for (const NodeId keeper : first) backups[keeper] = story.host(keeper).disk().back_up();
+    replace_while_away(story, first, others[0]);
+    ASSERT_TRUE(story.write(others[0], 8));
+
+    for (const NodeId node : others) {
+      story.host(node).crash();
+      if (retired) story.cluster().retire(node);
+    }
+    for (const NodeId keeper : first) {
+      story.host(keeper).disk().put_back(backups[keeper]);
+      story.host(keeper).start();
+    }
+    EXPECT_EQ(story.read(first[1], 20s), std::nullopt);
+    for (const NodeId node : others) story.host(node).start();
+    EXPECT_EQ(story.read(first[1], 20s), 8U);
+  }
+}
+
+TEST(Finding, AShardOnRetiredHostsThatAreSwitchedOffIsNotCalledLost) {
+  Story story{8};
+  const std::vector<NodeId> first = story.keepers();
+  for (const NodeId keeper : std::span{first}.first(3)) {
+    story.destroy(keeper);
+    story.cluster().declare_lost(keeper);
+    ASSERT_TRUE(story.becomes_whole(first[4]));
+  }
+  ASSERT_TRUE(story.write(first[4], 7));
+  const std::vector<NodeId> keepers = story.keepers();
+  for (const NodeId keeper : keepers) story.host(keeper).crash();
+  for (const NodeId keeper : keepers) {
+    story.cluster().add_host();
+    story.cluster().retire(keeper);
+  }
+  story.wait(3 * Story::lease);
+  const NodeId stranger = running(story).back();
+  const Health health = story.survey(stranger).value_or(Health{});
+  EXPECT_TRUE(health.lost.empty());
+  EXPECT_EQ(std::ranges::count(health.missing, keepers[0]), 1);
+  for (const NodeId keeper : keepers) story.host(keeper).start();
+  EXPECT_EQ(story.read(stranger, 20s), 7U);
+}
+
+TEST(Finding, HostsThatHaveHandedOverHoldUpNoStartEvenWithOneBlankDiskAndTwoHostsAway) {
+  Story story{11};
+  const std::vector<NodeId> first = story.keepers();
+  ASSERT_TRUE(story.write(first[4], 7));
+  for (const NodeId keeper : std::span{first}.first(4)) story.cluster().retire(keeper);
+  story.wait(Story::lease);
+  ASSERT_TRUE(story.becomes_whole(first[4]));
+  for (const NodeId node : story.bystanders()) story.destroy(node);
+  story.wait(Story::lease);
+  const std::vector<NodeId> keepers = story.keepers();
+  story.destroy(keepers[0]);
+  restart(story, running(story));
+  story.host(keepers[0]).start();
+  EXPECT_EQ(story.read(keepers[0], 10s), 7U);
+}
+
+// Three of the shard's disks are lost, and the other two have missed the last write.
+TEST(Finding, ABlankDiskThatWasOfferedASeatDoesNotPassForTheOneThatHadAnEarlierSeat) {
+  Story story{6};
+  const std::vector<NodeId> first = story.keepers();
+  const NodeId successor = story.bystanders()[0];
+  ASSERT_TRUE(story.write(first[0], 7));
+  const std::array backups{story.host(first[0]).disk().back_up(), story.host(first[1]).disk().back_up()};
+  story.destroy(first[4]);
+  ASSERT_TRUE(story.becomes_whole(first[0]));
+  ASSERT_TRUE(story.write(first[0], 8));
+
+  bool sealed = false;
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    sealed = sealed || (from == first[4] && carries<msg::Sealed>(batch));
+    return sealed || (to == first[4] && carries<msg::Open>(batch));
+  });
+  story.host(successor).crash();
+  story.host(first[4]).start();
+  ASSERT_TRUE(story.wait_until([&] { return sealed; }, 60s));
+  for (const NodeId keeper : first) story.host(keeper).crash();
+  story.lose_nothing();
+  for (const std::size_t seat : {0, 1}) story.host(first[seat]).disk().put_back(backups.at(seat));
+  for (const std::size_t seat : {2, 3}) story.host(first[seat]).disk().wipe();
+  for (const NodeId keeper : first) story.host(keeper).start();
+  EXPECT_EQ(story.read(first[0], 20s), std::nullopt);
+}
+
 TEST(Finding, AKeeperThatWasReplacedWhileAwayStoresThatAndDropsItsPages) {
   Story story{9};
   const std::vector<NodeId> first = story.keepers();

@@ -187,11 +187,9 @@ TEST(Overlap, PinnedCheckpointOutlastsLaterOnesAndARestartOfAllItsKeepers) {
     });
   }
   const std::vector<NodeId> keepers = story.keepers();
-  story.fabric().isolate({keepers.begin(), keepers.end()});
-  for (const NodeId keeper : keepers) story.host(keeper).crash();
-  for (const NodeId keeper : keepers) story.host(keeper).start();
+  for (Machine& machine : story.cluster().machines()) machine.crash();
+  for (Machine& machine : story.cluster().machines()) machine.start();
   ASSERT_TRUE(story.becomes_whole(keepers[0]));
-  story.fabric().heal();
   const Answer read = story.call_from_outside(call::ReadPinned{Story::word.page, pin}).value();
   EXPECT_EQ(read.outcome, Outcome::ok);
   EXPECT_EQ(word_of(read.bytes, 0), 1U);

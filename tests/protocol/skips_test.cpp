@@ -86,14 +86,22 @@ TEST_F(Skipping, ALateQuestionAfterAPowerCutUndoesNoLaterWrite) {
   restart();
   const Rewind skipped = story.view().rewind;
   story.end_job(job::State::finished);
-  // The other keepers, whose resets have stored it too, stay away.
+  // The other keepers, whose resets have stored it too, come back without their disks at first.
   const Seats seats = view().seats;
-  for (Machine& machine : story.cluster().machines()) machine.crash();
-  for (const Seat& seat : seats) story.host(seat.node).start();
+  std::map<NodeId, FakeDisk::Backup> disks;
+  for (Machine& machine : story.cluster().machines()) {
+    machine.crash();
+    if (std::ranges::count(seats, machine.id(), &Seat::node) != 0) continue;
+    disks[machine.id()] = machine.disk().back_up();
+    machine.disk().wipe();
+  }
+  for (Machine& machine : story.cluster().machines()) machine.start();
   EXPECT_TRUE(story.wait_until([&] { return view().rewind == skipped; }, 10s));
 
-  for (Machine& machine : story.cluster().machines()) {
-    if (!machine.up()) machine.start();
+  for (const auto& [node, disk] : disks) {
+    story.host(node).crash();
+    story.host(node).disk().put_back(disk);
+    story.host(node).start();
   }
   story.end_job(job::State::finished);
   ASSERT_EQ(story.outcome(story.attach(story.outside()).write(still, 7)), Outcome::ok);

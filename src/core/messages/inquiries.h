@@ -89,6 +89,9 @@ struct Found {
   };
   Time asked_at{};
   std::vector<Shard> views;
+  /// So many of the retired hosts are known to have left each of those shards for good.
+  std::uint32_t handovers = 0;
+  std::vector<ShardId> handed_over;
 };
 
 /// To the steward. See call::Stocktake.

@@ -41,6 +41,8 @@ struct Recalled {
   View view;
   Generation admitted{};  ///< The last reset that this incarnation caught up in; zero if none.
   bool intact = false;
+  Generation blank_until{};  ///< That says nothing of a seat from before this.
+  bool first_start = false;
   bool drained = false;
   Rewind wanted;
   Generation served{};  ///< The one that it served last, once all leases on earlier ones must be over.

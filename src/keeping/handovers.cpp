@@ -1,0 +1,44 @@
+// A retired host keeps pages until its seats have moved, and gets no new seat. A keeper stores how many it
+// has seen go, so that after a power cut nobody waits for hosts that were switched off long ago.
+#include "keeping/keeper.h"
+
+namespace fdsm {
+namespace {
+
+std::uint32_t count_retired(const Context& context) {
+  return static_cast<std::uint32_t>(std::ranges::count(context.hosts, true, &Host::retired));
+}
+
+}  // namespace
+
+// Version 0.3.0 stored no count, and took every retired host for gone.
+void Keeper::recover_handovers(const Recovered& recovered) {
+  stored_handovers_ = recovered.handovers;
+  handovers_ = recovered.handovers.value_or(found_shards_ ? count_retired(context_) : 0);
+}
+
+bool Keeper::remembers(ShardId shard) const {
+  const auto kept = shards_.find(shard);
+  if (kept == shards_.end()) return false;
+  const View& recorded = kept->second.shelf.recorded();
+  return recorded.generation != Generation{} && seat_of(recorded.seats, context_.self.node);
+}
+
+void Keeper::review_handovers() {
+  const auto handed_over = [&](const auto& entry) {
+    const auto& [id, kept] = entry;
+    const Seats& seats = directory_.view(id).seats;
+    const auto retired = [&](const Seat& seat) { return context_.host(seat.node).retired; };
+    const auto able = [&](const Seat& seat) { return links_.can_keep(seat.node); };
+    return !remembers(id) ||
+           (serving(id) && kept.shelf.recorded().seats == seats && std::ranges::none_of(seats, retired) &&
+            std::cmp_greater_equal(std::ranges::count_if(seats, able), quorum));
+  };
+  const std::uint32_t retired = count_retired(context_);
+  if (retired < handovers_ || (retired > handovers_ && std::ranges::all_of(shards_, handed_over)))
+    handovers_ = retired;
+  if (std::exchange(stored_handovers_, handovers_) != handovers_)
+    context_.ports.disk.put_handovers(handovers_);
+}
+
+}  // namespace fdsm
