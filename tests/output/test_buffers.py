@@ -65,6 +65,37 @@ class Buffers(ModelTest):
             """))
         self.assertEqual([self.text(name) for name in ("wrapped", "frozen", "unzipped")], ["123456"] * 3)
 
+    def test_what_a_handler_raises_as_a_function_begins_comes_after_the_checkpoint(self):
+        self.job(python("""
+            import ctypes, signal
+            signal.signal(signal.SIGUSR1, lambda *_: 1 / 0)
+            send = ctypes.cast(ctypes.CDLL(None)["raise"], fdsm._library.Callback)
+            fdsm._library.c.fdsm_before_checkpoint(block._open.handle, send, signal.SIGUSR1)
+            block.before_checkpoint(lambda: append("log", "ran,"))
+            try:
+                block.checkpoint(7)
+            except ZeroDivisionError:
+                append("log", str(block.restore()))
+            """))
+        self.assertEqual(self.text(), "ran,7")
+
+    def test_a_buffer_of_cout_that_only_forwards_is_flushed(self):
+        self.job(self.build("model.cpp", """
+            #include <fdsm.hpp>
+            #include <fstream>
+            #include <iostream>
+            struct Forwarder : std::streambuf {
+              std::ofstream log{"log"};
+              int overflow(int letter) override { return log.rdbuf()->sputc(letter); }
+              int sync() override { return log.rdbuf()->pubsync(); }
+            };
+            int main() {
+              fdsm::Block block;
+              std::cout.rdbuf(new Forwarder), std::cout << "line";
+              block.checkpoint(1), die_once();
+            }"""), status=137)
+        self.assertEqual(self.text(), "line")
+
     def test_a_compressor_that_has_no_flush_is_refused(self):
         code = "import lzma; block.keep_file('log'); log = lzma.open('log', 'at'); block.checkpoint(1)"
         self.assertIn("a LZMAFile cannot be flushed", self.job(python(code), status=1))

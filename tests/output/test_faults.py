@@ -4,7 +4,7 @@ import gzip
 import sys
 import unittest
 
-from models import HERE, ModelTest
+from models import HERE, ModelTest, flags_of
 from user import FDSM, SOURCE, run
 
 # `model FAULT` takes 12 steps, with a checkpoint at every third. The fault comes at the eighth.
@@ -194,16 +194,34 @@ class Formats(Table):
           for (int i = 0; i < 12; i++) printf("%d ", all[i]);
         }"""
 
-    def check(self, source, *flags, on_full_disk=""):
+    def check(self, source, *flags):
         reader = self.build("reader.c", self.READER, "-lnetcdf")
         model = self.model("model.c", source, *flags, kept=False)
-        self.check_each_fault(model, lambda _: run(*reader, cwd=self.folder), on_full_disk)
+        self.check_each_fault(model, lambda _: run(*reader, cwd=self.folder), on_full_disk="")
 
     def test_classic_netcdf(self):
         self.check(self.NETCDF, "-DFORMAT=NC_64BIT_OFFSET", "-lnetcdf")
 
     def test_netcdf_4(self):
         self.check(self.NETCDF, "-DFORMAT=NC_NETCDF4", "-lnetcdf")
+
+    def test_latest_hdf5(self):
+        self.check(r"""
+            #include <hdf5.h>
+            static hid_t file, set;
+            void open_output(int step) {
+              const hid_t how = H5Pcreate(H5P_FILE_ACCESS), row = H5Screate_simple(1, &(hsize_t){12}, NULL);
+              H5Pset_libver_bounds(how, H5F_LIBVER_LATEST, H5F_LIBVER_LATEST);
+              file = step ? H5Fopen("out", H5F_ACC_RDWR, 0) : H5Fcreate("out", H5F_ACC_TRUNC, 0, how);
+              set = step ? H5Dopen2(file, "x", 0) : H5Dcreate2(file, "x", H5T_NATIVE_INT, row, 0, 0, 0);
+            }
+            void write_output(int step) {
+              int all[12];
+              CHECK(H5Dread(set, H5T_NATIVE_INT, 0, 0, 0, all) == 0), all[step - 1] = step;
+              CHECK(H5Dwrite(set, H5T_NATIVE_INT, 0, 0, 0, all) == 0);
+            }
+            void close_output(void) { CHECK(H5Dclose(set) == 0 && H5Fclose(file) == 0); }
+            """, *flags_of("hdf5-serial"))
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import struct
 import unittest
 
 from models import ModelTest, python
-from user import run
+from user import attempt, run
 
 IN_TURN = """
     use fdsm
@@ -102,6 +102,14 @@ class Writers(ModelTest):
             launcher = "sh", "-c", 'LAUNCHER=$$ exec "$@"', "sh", *self.launcher("--fresh")
             run(*launcher, *model, *words, cwd=self.folder)
             self.assertFalse((self.folder / "log").exists(), words)
+
+    def test_a_log_that_is_the_jobs_output_is_kept_unless_the_launcher_relays_it(self):
+        model = python("block.keep_file('log'); count_to_six(block.restore(), lambda x: print(x, flush=1))")
+        redirected = "sh", "-c", '"$@" > log', "sh"
+        run(*redirected, *self.launcher(), *model, cwd=self.folder)
+        self.assertEqual(self.text().split(), list("123456"))
+        _, output = attempt(*redirected, *self.launcher("--fresh", "--label"), *model, cwd=self.folder)
+        self.assertIn("reaches it through another process", output)
 
     def test_the_programs_lock_outlasts_checkpoints_and_cuts_at_no_cost_in_descriptors(self):
         self.job(python("""

@@ -1,6 +1,7 @@
 """The functions that run before a checkpoint. No exception can pass through C, so it goes round."""
 
 import contextlib
+import functools
 import threading
 from collections.abc import Callable, Iterator
 
@@ -8,6 +9,30 @@ from ._errors import Invalid, check
 from ._library import Callback, c
 
 _thread = threading.local()
+_CALLS_AT_ONCE = 8
+
+
+def _without_entry(call: Callable[[], int]) -> Callable[[object], object]:
+    """A handler may raise as a function is entered, before any `try`. A generator resumes inside one."""
+    ready: list[Iterator[int]] = []
+
+    def once() -> Iterator[int]:
+        try:
+            yield 0
+        except GeneratorExit:
+            raise
+        except BaseException as error:
+            _thread.from_handler = error
+        prepare()
+        yield call()
+
+    def prepare() -> None:
+        next(generator := once())
+        ready.append(generator)
+
+    for _ in range(_CALLS_AT_ONCE):
+        prepare()
+    return functools.partial(next, map(next, iter(ready.pop, None)))
 
 
 class Callbacks:
@@ -24,7 +49,7 @@ class Callbacks:
     def for_c(self, function: Callable[[], object]) -> object:
         key, functions = object(), self._functions
 
-        def call(_: object) -> int:
+        def call() -> int:
             try:
                 if key in functions:
                     functions[key]()
@@ -34,7 +59,7 @@ class Callbacks:
             return 0
 
         functions[key] = function
-        self._for_c.append(for_c := Callback(call))
+        self._for_c.append(for_c := Callback(_without_entry(call)))
         return for_c
 
     def clear(self) -> None:
@@ -45,10 +70,13 @@ class Callbacks:
 @contextlib.contextmanager
 def raising_theirs() -> Iterator[None]:
     """For a call that runs them."""
-    vars(_thread).clear()
+    vars(_thread).pop("raised", None)
     try:
         yield
     except Invalid:
         if "raised" in vars(_thread):
             raise vars(_thread).pop("raised") from None
         raise
+    finally:
+        if "from_handler" in vars(_thread):
+            raise vars(_thread).pop("from_handler")

@@ -24,6 +24,12 @@ asm(R"(.pushsection .data.rel.ro, "aw"
        .irp name, nc_enddef, nc_redef
          .weak \name; .quad \name
        .endr
+       .irp name, H5Dget_create_plist, H5Pget_layout, H5Pclose, H5Fopen, H5Fclose
+         .weak \name; .quad \name
+       .endr
+       .irp name, inq_files_opened, sync, inq_nreqs, set_fill, inq_path, strerror
+         .weak ncmpi_\name; .quad ncmpi_\name
+       .endr
        .irp name, H5Fget_obj_count, H5Fget_obj_ids, H5Fget_name, H5Fget_intent, H5Fstart_swmr_write, H5Fflush
          .weak \name; .quad \name
        .endr
@@ -44,7 +50,8 @@ struct Kind {
 };
 
 // Each may write into the buffers of those after it. HDF5's identifiers have had 64 bits since that function.
-constexpr std::array formats{Kind{"nc_sync", netcdf_files}, Kind{"H5Fstart_swmr_write", hdf5_files}};
+constexpr std::array formats{Kind{"nc_sync", netcdf_files}, Kind{"ncmpi_inq_files_opened", pnetcdf_files},
+                             Kind{"H5Fstart_swmr_write", hdf5_files}};
 constexpr Kind fortran{"_gfortran_st_write", fortran_units};
 constexpr std::array streams{Kind{"PySys_GetObject", python_streams}, fortran,
                              Kind{"_ZNSo5flushEv", cxx_streams}};
@@ -149,17 +156,23 @@ Result<std::vector<int>> open_descriptors() {
   return descriptors;
 }
 
-Result<> return_to_end(KeptPath& file) {
-  const auto descriptors = open_descriptors();
+Result<std::vector<int>> writers_of(const KeptPath& file) {
+  auto descriptors = open_descriptors();
   FDSM_TRY(descriptors);
-  bool is_open = false;
-  for (const int descriptor : *descriptors) {
-    if ((::fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY || KeptPath::of(descriptor) != &file) continue;
+  std::erase_if(*descriptors, [&](int descriptor) {
+    return (::fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY || KeptPath::of(descriptor) != &file;
+  });
+  return descriptors;
+}
+
+Result<> return_to_end(KeptPath& file) {
+  const auto writers = writers_of(file);
+  FDSM_TRY(writers);
+  if (writers->empty()) return {};
+  for (const int descriptor : *writers) {
     reset_c_files(descriptor);
     ::lseek(descriptor, 0, SEEK_END);
-    is_open = true;
   }
-  if (!is_open) return {};
   for (const Runtime runtime : runtimes_of(fortran)) FDSM_TRY(reset_fortran_units(runtime, file));
   return {};
 }

@@ -63,6 +63,7 @@ class Runtime {
 
 // One for each kind of runtime.
 [[nodiscard]] Flush netcdf_files(Runtime runtime);
+[[nodiscard]] Flush pnetcdf_files(Runtime runtime);
 [[nodiscard]] Flush hdf5_files(Runtime runtime);
 [[nodiscard]] Flush python_streams(Runtime runtime);
 [[nodiscard]] Flush fortran_units(Runtime runtime);
@@ -74,5 +75,7 @@ void reset_c_files(int descriptor);
 [[nodiscard]] Result<> reset_fortran_units(Runtime runtime, KeptPath& file);
 
 [[nodiscard]] Result<std::vector<int>> open_descriptors();
+/// Those of them through which that file can be written.
+[[nodiscard]] Result<std::vector<int>> writers_of(const KeptPath& file);
 
 }  // namespace fdsm::flushing

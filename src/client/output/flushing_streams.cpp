@@ -9,6 +9,7 @@
 #include "client/guard/program_threads.h"
 #include "client/guard/thread_timers.h"
 #include "client/interpose/interposed.h"
+#include "client/interpose/loaded_object.h"
 #include "client/output/flushing.h"
 #include "client/output/kept_paths.h"
 
@@ -33,12 +34,28 @@ struct Buffer : std::basic_streambuf<Letter> {
   }
 };
 
+/// Either library's. A program may have its own copy of a template's function.
+bool is_standard(std::uintptr_t function) {
+  Dl_info symbol{};
+  if (::dladdr(at<void>(function), &symbol) == 0 || symbol.dli_sname == nullptr) return false;
+  return std::string_view{symbol.dli_sname}.starts_with("_ZNSt");
+}
+
+/// One of the program's own may pass its letters on to a buffer that only its sync() knows of.
+bool has_own_sync(const void* buffer) {
+  constexpr std::size_t place_of_sync = 6;
+  const std::uintptr_t sync = (*static_cast<const std::uintptr_t* const*>(buffer))[place_of_sync];
+  return !any_loaded_object([&](const LoadedObject& object) {
+    return object.contains(sync) && object.function("_ZNSo5flushEv") != nullptr;
+  }) && !is_standard(sync);
+}
+
 /// One that is in step with stdio buffers nothing itself. Its own flush() could throw.
 template <class Letter>
 Result<> flush_stream(const char* name, std::basic_ostream<Letter>* stream) {
   if (stream == nullptr || *at<std::uintptr_t>(word(stream)) == 0) return {};  // It was never constructed.
   auto* const buffer = stream->rdbuf();
-  if (buffer == nullptr || !Buffer<Letter>::has_output(*buffer)) return {};
+  if (buffer == nullptr || !(Buffer<Letter>::has_output(*buffer) || has_own_sync(buffer))) return {};
   if (other_threads_may_run(0)) {
     const Result<bool> may = may_flush_unguarded(std::string{"the buffer of "} + name);
     if (!may || !*may) return may.map([](bool) {});

@@ -8,11 +8,14 @@
 #include <bit>
 #include <climits>
 #include <string>
+#include <thread>
 
 #include "client/connection/process.h"
 #include "client/guard/thread_list.h"
 #include "client/interpose/interposed.h"
 #include "client/interpose/loaded_object.h"
+#include "client/output/library_files.h"
+#include "job/participant.h"
 
 namespace fdsm::gates {
 
@@ -22,14 +25,14 @@ enum class Role : std::uint8_t {
   writes_attribute,
   writes_data,
   ends_definitions,
-  resumes_definitions,
   writes_hdf5,
+  opens_hdf5,
   unsynchronises_streams,
 };
 
 struct Gate {
   std::uintptr_t function = 0;
-  std::uintptr_t helper = 0;  ///< The same library's nc_sync, or its call for a file's name.
+  std::uintptr_t helper = 0;  ///< The same library's call for a file's name.
   Role role = Role::other;
 };
 
@@ -43,6 +46,7 @@ constinit pthread_rwlock_t passage = all_open;
 constinit thread_local unsigned depth = 0;
 
 Role role_of(std::string_view name) {
+  if (name == "H5Fopen") return Role::opens_hdf5;
   constexpr auto roles =
       std::to_array<std::pair<std::string_view, Role>>({{"nc_def_", Role::defines},
                                                         {"nc_put_att", Role::writes_attribute},
@@ -53,7 +57,6 @@ Role role_of(std::string_view name) {
                                                         {"nc__enddef", Role::ends_definitions},
                                                         {"nc_close", Role::ends_definitions},
                                                         {"nc_abort", Role::ends_definitions},
-                                                        {"nc_redef", Role::resumes_definitions},
                                                         {"H5Dwrite_multi", Role::other},
                                                         {"_Z", Role::unsynchronises_streams}});
   for (const auto& [prefix, role] : roles) {
@@ -75,8 +78,8 @@ constinit std::atomic<Written*> written{nullptr};
 constinit bool is_forked = false;
 
 /// By a file's slot, which is the upper half of its id.
-constinit std::array<std::atomic<pthread_t>, 1024> definers{};
-std::atomic<pthread_t>& definer_of(int file) {
+constinit std::array<std::atomic<int>, 1024> definers{};
+std::atomic<int>& definer_of(int file) {
   return definers[(static_cast<unsigned>(file) >> 16) % definers.size()];
 }
 
@@ -100,17 +103,15 @@ long note_call(const Gate& gate, long first) {
   const auto file = static_cast<int>(first);
   switch (gate.role) {
     case Role::other:
+    case Role::opens_hdf5:
       return first;
     // A stream's own buffer has no lock, so no thread could flush it beside another that prints.
     case Role::unsynchronises_streams:
       return 1;
-    // Earlier records cannot be flushed in the middle of a definition.
-    case Role::resumes_definitions:
-      return at<int(int)>(gate.helper)(file), first;
     case Role::ends_definitions:
       return definer_of(file) = 0, first;
     case Role::defines:
-      definer_of(file) = ::pthread_self();
+      definer_of(file) = ::gettid();
       break;
     case Role::writes_data:
       definer_of(file) = 0;
@@ -121,6 +122,15 @@ long note_call(const Gate& gate, long first) {
   }
   if (is_forked && gate.helper != 0) note_write(gate, first);
   return first;
+}
+
+/// The library, if this call opens an HDF5 file for writing in a job that has been started again.
+std::optional<flushing::Runtime> reopener(const Gate& gate, long flags) {
+  if (gate.role != Role::opens_hdf5 || (flags & 1) == 0) return std::nullopt;
+  const auto ticket = job::Ticket::from_environment();
+  Dl_info home{};
+  if (!ticket || ticket->attempt < 2 || ::dladdr(at<void>(gate.function), &home) == 0) return std::nullopt;
+  return flushing::Runtime{::dlopen(home.dli_fname, RTLD_LAZY | RTLD_NOLOAD)};
 }
 
 void enter(int (*lock)(pthread_rwlock_t*)) {
@@ -149,6 +159,9 @@ extern "C" {
   const Gate& gate = *at<Gate>(std::bit_cast<std::uintptr_t>(address));
   enter(::pthread_rwlock_rdlock);
   const AtExit passed{[] { leave(); }};
+  if (const auto hdf5 = reopener(gate, b))
+    return flushing::open_hdf5_after_kill(*hdf5, at<char>(static_cast<std::uintptr_t>(a)),
+                                          static_cast<unsigned>(b), c);
   return at<long(long, ...)>(gate.function)(note_call(gate, a), b, c, d, e, f, rest, x, y, z);
 }
 }
@@ -178,9 +191,7 @@ void* gate_to(const LoadedObject& library, std::string_view name, std::uintptr_t
   if (place == fdsm_gated.end()) return nullptr;
   if (place->function == 0) {
     const Role role = role_of(name);
-    const char* const helper = role == Role::writes_hdf5           ? "H5Fget_name"
-                               : role == Role::resumes_definitions ? "nc_sync"
-                                                                   : "nc_inq_path";
+    const char* const helper = role == Role::writes_hdf5 ? "H5Fget_name" : "nc_inq_path";
     *place = {function, word(library.function(helper)), role};
   }
   return at<void>(word(fdsm_gates) + gate_bytes * static_cast<std::size_t>(place - fdsm_gated.begin()));
@@ -225,8 +236,10 @@ void set_up() {
   if (loads_seen == loads) return;
   any_loaded_object([](const LoadedObject& library) {
     constexpr const char* sync_with_stdio = "_ZNSt8ios_base15sync_with_stdioEb";
-    for (const auto& [function, prefix] :
-         {std::pair{"nc_sync", "nc_"}, {"H5Fflush", "H5"}, {sync_with_stdio, sync_with_stdio}}) {
+    for (const auto& [function, prefix] : {std::pair{"nc_sync", "nc_"},
+                                           {"ncmpi_sync", "ncmpi_"},
+                                           {"H5Fflush", "H5"},
+                                           {sync_with_stdio, sync_with_stdio}}) {
       if (library.function(function) == nullptr) continue;
       any_loaded_object([&](const LoadedObject& caller) {
         const bool may_call = function != sync_with_stdio || caller.needs(library);
@@ -246,9 +259,29 @@ bool has_written_since_fork(std::string_view name) {
   return file != nullptr;
 }
 
-bool another_thread_defines(int file) {
-  const pthread_t definer = definer_of(file);
-  return definer != 0 && definer != ::pthread_self();
+void await_definitions() {
+  constexpr int most_naps = 1000;
+  for (int naps = 0; naps < most_naps;) {
+    auto* const mark =
+        std::ranges::find_if(definers, [self = ::gettid()](int id) { return id != 0 && id != self; });
+    if (mark == definers.end()) return;
+    struct {
+      int id;
+      std::optional<ThreadStatus> status;
+    } definer{*mark, {}};
+    for_each_other_thread([&definer](ListedThread thread) {
+      if (thread.id == definer.id) definer.status = status_of(thread);
+    });
+    if (!definer.status) {
+      *mark = 0;
+      continue;
+    }
+    naps += definer.status->asleep ? 1 : 0;
+    leave();
+    std::this_thread::sleep_for(std::chrono::milliseconds{1});
+    enter(::pthread_rwlock_wrlock);
+  }
+  std::ranges::fill(definers, 0);
 }
 
 Closed::Closed() { enter(::pthread_rwlock_wrlock); }

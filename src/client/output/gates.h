@@ -12,8 +12,10 @@ void set_up();
 /// Whether this process, since it was forked, has written through a gate to the file that the library knows
 /// by this name. Call it while the gates are closed.
 [[nodiscard]] bool has_written_since_fork(std::string_view name);
-/// Whether another thread has defined something in a NetCDF file, and may have more to say about it.
-[[nodiscard]] bool another_thread_defines(int file);
+/// A flush fixes a new NetCDF variable's chunks and fill value. So this lets other threads through the closed
+/// gates until those that have defined something have gone on to other calls, have ended, or have slept for
+/// long.
+void await_definitions();
 
 /// Waits for other threads' calls to return, and lets no new one begin while it lives.
 class Closed {

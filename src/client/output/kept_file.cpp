@@ -9,6 +9,7 @@
 #include "client/output/file_records.h"
 #include "client/output/flushing.h"
 #include "client/output/gzip_member.h"
+#include "client/output/relays.h"
 #include "job/record.h"
 #include "system/files.h"
 
@@ -103,7 +104,11 @@ bool is_of_this_run(const FileNote& note, const Attachment& self, const job::Job
 }  // namespace
 
 KeptFile::KeptFile(KeptPath& kept, std::string name)
-    : kept_(&kept), path_(kept.path()), name_(std::move(name)), key_(file_key(path_)) {}
+    : kept_(&kept),
+      path_(kept.path()),
+      name_(std::move(name)),
+      key_(file_key(path_)),
+      is_relayed_(is_relayed_to(path_)) {}
 
 Checked<KeptFile> KeptFile::at(const char* path) {
   std::error_code error;
@@ -269,6 +274,11 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
 }
 
 Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t step) {
+  if (is_relayed_ && flushing::writers_of(*kept_).value_or(std::vector<int>{}).empty()) {
+    return arrays::refuse(path_.string() +
+                          " cannot be kept, since this rank's output reaches it through another process, as "
+                          "with --label or mpirun; have the rank open it, as by freopen");
+  }
   const auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
   ARRAYS_TRY(file);
   ARRAYS_TRY(or_refusal(kept_->sync(*file)));

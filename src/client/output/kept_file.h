@@ -43,6 +43,7 @@ class KeptFile {
   std::string key_;         ///< In the store. No variable can have it.
   std::uint64_t work_ = 0;  ///< These two are the note's, once it has been read.
   std::uint64_t file_id_ = 0;
+  bool is_relayed_;
   bool is_claimed_ = false;
   std::uint64_t named_inode_ = 0;  ///< The one whose name has been synced.
 };
