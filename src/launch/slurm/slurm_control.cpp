@@ -97,8 +97,11 @@ std::int64_t number_in(const std::string& line, const std::string& name) {
 Result<std::string> job_description() {
   return about_job("%i")
       .and_then([](const std::string& member) { return output_of({"scontrol", "show", "job", member}); })
-      // The first line has the job's name, which may look like anything.
-      .map([](const std::string& text) { return text.substr(text.find('\n') + 1); });
+      .map([](std::string text) {
+        // The job's name ends its line, and may look like anything.
+        const std::size_t name = std::min(text.find("JobName="), text.size());
+        return text.erase(name, text.find('\n', name) - name);
+      });
 }
 
 bool has_booted_after(const std::string& host, std::time_t since) {
