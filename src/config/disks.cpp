@@ -119,6 +119,11 @@ bool locks_reach_all_hosts(const fs::path& path) {
   return kind == "GPFS" || kind == "Ceph";
 }
 
+bool names_reach_all_hosts_at_once(const fs::path& path) {
+  const std::string holder = backing_of(path).holder;
+  return holder.starts_with("Lustre ") || holder.starts_with("GFS2 ") || holder.starts_with("OCFS2 ");
+}
+
 Result<> check_durable(const ClusterFolder& folder, const ClusterConfig& config, NodeId node) {
   if (config.durability == Durability::memory || !storage::is_blank(folder.data(node)) ||
       backing_of(folder.data(node)).kind != Backing::Kind::memory || is_mount_point(folder.data(node))) {

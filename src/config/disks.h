@@ -20,6 +20,8 @@ struct Backing {
 
 /// False for a network file system, unless its kind and mount options show that they do.
 [[nodiscard]] bool locks_reach_all_hosts(const std::filesystem::path& path);
+/// On that network file system, no host finds a name in its cache after another has removed it.
+[[nodiscard]] bool names_reach_all_hosts_at_once(const std::filesystem::path& path);
 
 /// Refuses to begin a data folder with disk durability in memory. One that holds data already is let be, and
 /// so is one that was mounted for just that node, as a test of a full disk does.

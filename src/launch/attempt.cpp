@@ -91,7 +91,8 @@ void Attempt::review(const Situation& situation) {
       return;
     }
     saved.set(raw(end.node));
-    if (!report->attached && !unattached_rank_) unattached_rank_ = end.rank;
+    if (!report->attached && (!unattached_ || end.was_wrapper))
+      unattached_ = {number_, end.rank, end.was_wrapper};
     ++settled_;
   }
 }
@@ -132,7 +133,8 @@ void Attempt::stop_ranks() {
     if (casualty_ && casualty_->cause != Cause::bystander) break;
     if (has_failed(end)) {
       keep_graver(casualty_, judge(end));
-    } else if (!only_killed) {
+    } else if (!only_killed || supervisor_.situation().paused.none()) {
+      // A bystander may die before the rank whose process has ended the attempt.
       keep_graver(casualty_, judge_running_rank(end.rank, report_on(end).value_or(RankReport{})));
     }
   }

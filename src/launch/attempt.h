@@ -17,7 +17,7 @@ class Attempt {
   /// Once there is one, no rank runs here.
   [[nodiscard]] const std::optional<Casualty>& casualty() const { return casualty_; }
   /// The first that has ended well without attaching.
-  [[nodiscard]] std::optional<std::uint32_t> unattached_rank() const { return unattached_rank_; }
+  [[nodiscard]] const std::optional<job::NoteUnattached>& unattached() const { return unattached_; }
   /// It has failed for a reason that no rank's exit shows.
   void lose(std::string story) { casualty_ = Casualty{.story = std::move(story)}; }
   /// Judges the ranks that have exited, and saves the last stores of those that have ended well. At the first
@@ -52,7 +52,7 @@ class Attempt {
   std::vector<NodeId> elsewhere_;  ///< A node with a rank, of each other host that has any.
   Timeout call_timeout_;
   std::optional<Casualty> casualty_;
-  std::optional<std::uint32_t> unattached_rank_;
+  std::optional<job::NoteUnattached> unattached_;
   std::size_t settled_ = 0;  ///< How many of the exits are known to be good, with their stores saved.
   std::size_t stood_in_for_ = 0;
   std::optional<Time> stand_ins_due_;

@@ -292,8 +292,8 @@ Tried<> Launcher::advance() {
     supervisor_.kill_ranks();
     attempt_.reset();
   }
-  if (attempt_ && attempt_->unattached_rank() && record_.unattached == 0)
-    return submit(job::NoteUnattached{attempt_->number(), *attempt_->unattached_rank()});
+  if (attempt_ && attempt_->unattached() && job::apply(record_, *attempt_->unattached()))
+    return submit(*attempt_->unattached());
   if (own_ending_) {
     const Ending& ending = *own_ending_;
     JOB_TRY(submit(job::EndRun{run_, ending.status, ending.reason}));

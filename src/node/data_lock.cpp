@@ -111,16 +111,26 @@ Result<std::unique_ptr<DataLock>> DataLock::take(const ClusterFolder& folder, co
   if (read_file(entry(number)) != own || last_entry(*after) != number)
     return fail(fmt::format("another host has just started node {}", raw(node)));
   // If the copy fails, this lets go, and the ended lease tells the next taker to copy.
-  auto lock = std::make_unique<DataLock>(entry(number), holders / (self.lease + ".0"));
-  if (const std::filesystem::path ended = holders / ended_lease; std::ranges::count(*after, ended) != 0) {
-    FDSM_TRY(replace_by_copies(folder.data(node)));
-    ::unlink(ended.c_str());
+  auto lock = std::make_unique<DataLock>(entry(number), holders / (self.lease + ".0"), folder.data(node));
+  if (names_reach_all_hosts_at_once(holders)) {
+    lock->way_ = holders / ("way-of-" + self.lease);
+    lock->data_ = lock->way_ / lock->data_.filename();
+    if (::symlink("..", lock->way_.c_str()) != 0) return fail_errno("cannot make " + lock->way_.string());
+    FDSM_TRY(lock->begin_lease());
   }
-  for (const std::filesystem::path& old : *before) ::unlink(old.c_str());
+  for (const std::filesystem::path& old : *before) {
+    if (old.filename() != ended_lease && ::unlink(old.c_str()) != 0 && errno != ENOENT && errno != EISDIR)
+      return fail_errno("cannot remove " + old.string());
+  }
+  if (std::ranges::count(*after, holders / ended_lease) != 0) {
+    FDSM_TRY(replace_by_copies(lock->data_));
+    ::unlink((lock->data_.parent_path() / holders.filename() / ended_lease).c_str());
+  }
   return lock;
 }
 
 Result<> DataLock::begin_lease() {
+  if (renewer_.joinable()) return {};
   until_ = boot_time() + folder_lease;
   if (!Fd{::open(lease_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)})
     return fail_errno("cannot write " + lease_.string());
@@ -162,6 +172,7 @@ Result<> DataLock::confirm(Time time) const {
 DataLock::~DataLock() {
   const bool leased = renewer_.joinable();
   renewer_ = {};
+  ::unlink(way_.c_str());
   if (!leased || ::unlink(lease_.c_str()) == 0) std::ignore = ::truncate(entry_.c_str(), 0);
 }
 

@@ -20,13 +20,16 @@ class DataLock {
   [[nodiscard]] static Result<std::unique_ptr<DataLock>> take(const ClusterFolder& folder,
                                                               const ClusterConfig& config, NodeId node,
                                                               const ClusterKey& key);
-  DataLock(std::filesystem::path entry, std::filesystem::path lease)
-      : entry_(std::move(entry)), lease_(std::move(lease)) {}
+  DataLock(std::filesystem::path entry, std::filesystem::path lease, std::filesystem::path data)
+      : entry_(std::move(entry)), lease_(std::move(lease)), data_(std::move(data)) {}
   ~DataLock();
   DataLock(const DataLock&) = delete;
   DataLock& operator=(const DataLock&) = delete;
 
-  /// Call it once the node will open no more of the data's files. Until then no other host can take over.
+  /// The only path by which the node may open its data.
+  [[nodiscard]] const std::filesystem::path& data() const { return data_; }
+  /// Call it once the node will open no more of the data's files. Until then another host can take over only
+  /// where it can take that path away.
   [[nodiscard]] Result<> begin_lease();
   /// Call it before acting on what was read or written until `time`. Blocks while the file server is late.
   [[nodiscard]] Result<> confirm(Time time) const;
@@ -37,6 +40,8 @@ class DataLock {
 
   std::filesystem::path entry_;
   std::filesystem::path lease_;  ///< Its extension counts the renewals.
+  std::filesystem::path data_;
+  std::filesystem::path way_;  ///< A link on that path, which the next holder removes. It may be empty.
   std::uint64_t renewals_ = 0;
   std::atomic<Time> until_{};
   std::atomic<int> lost_by_ = 0;

@@ -22,6 +22,9 @@ std::string next_piece(std::ifstream& file) {
 /// A log is mostly holes, which stay so.
 Result<> write_copy(const std::filesystem::path& file) {
   const std::filesystem::path copy = copy_of(file);
+  // The host that has left one may only be paused.
+  if (std::error_code absent; std::filesystem::is_regular_file(copy, absent) && ::unlink(copy.c_str()) != 0)
+    return fail_errno("cannot remove " + copy.string());
   const Fd target{::open(copy.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)};
   std::ifstream from{file};
   std::ofstream to{copy};

@@ -305,6 +305,7 @@ Verdict on(JobRecord& record, const BeginAttempt& event) {
   record.placed = preferred(record, trusted.any() ? trusted : record.usable);
   record.after_loss = false;
   record.unattached = 0;
+  record.blame = Blame::unknown;
   // Each rank then stands for a host.
   if (record.unlaunched) record.launchers = ~(~NodeSet{} << record.ranks);
   return accepted;
@@ -395,6 +396,13 @@ Verdict on(JobRecord& record, const EndRun& event) {
     finish_filling(record);
     return accepted;
   }
+  if (event.status == 0 && record.blame == Blame::program) {
+    end_run(record, State::failed, 1,
+            "rank " + std::to_string(record.unattached - 1) +
+                " is a script or driver that exited without attaching, so its program may never have "
+                "started. Run a command that does not use the block without fdsm");
+    return accepted;
+  }
   record.blame = event.blame;
   end_run(record, event.status == 0 ? State::finished : State::failed, event.status, event.why);
   return accepted;
@@ -427,7 +435,8 @@ Verdict on(JobRecord& record, const NoteInput& event) {
 
 Verdict on(JobRecord& record, const NoteUnattached& event) {
   if (!record.runs(event.attempt)) return overtaken;
-  if (record.unattached != 0) return needless;
+  if (record.blame == Blame::program || (record.unattached != 0 && !event.was_wrapper)) return needless;
+  if (event.was_wrapper) record.blame = Blame::program;
   record.unattached = event.rank + 1;
   return accepted;
 }

@@ -173,6 +173,7 @@ struct NoteInput {
 struct NoteUnattached {
   std::uint32_t attempt = 0;
   std::uint32_t rank = 0;
+  bool was_wrapper = false;  ///< Its status may hide that of a program, so the run fails in the end.
 };
 
 // From ranks and their nodes. Those with an `attempt` are refused unless it runs.

@@ -178,7 +178,7 @@ struct JobRecord {
   std::uint32_t unattached = 0;
   Stop stop = Stop::none;  ///< For good. Once it is saved, the run has `stopped_status`, however it ends.
   Stopper stopper = Stopper::nobody;
-  Blame blame = Blame::unknown;  ///< Only if it is `unlaunched`.
+  Blame blame = Blame::unknown;  ///< If it is `unlaunched`, or has an `unattached` wrapper.
   Stop move = Stop::none;        ///< To start again on other nodes.
   NodeSet launchers;             ///< The hosts that take part, each named by its first node.
   NodeSet usable;                ///< The nodes that could take ranks now.

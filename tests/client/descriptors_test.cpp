@@ -43,7 +43,7 @@ TEST(Descriptors, ALauncherWithNoStandardOnesGivesItsRanksAllThree) {
   Child launcher{[&] {
     close_standard_descriptors();
     ::execl(FDSM_COMMAND, "fdsm", "run", "-n", "2", "--dir", cluster.folder().c_str(), "--", "sh", "-c",
-            "for fd in 0 1 2; do [ /proc/$$/fd/$fd -ef /dev/null ] || exit 1; done", nullptr);
+            "for fd in 0 1 2; do [ /proc/$$/fd/$fd -ef /dev/null ] || exit 1; done; exec true", nullptr);
     ::_exit(2);
   }};
   EXPECT_SUCCEEDS(launcher);

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import shlex
 import signal
 import time
 from collections.abc import Callable
@@ -12,6 +13,8 @@ from user import BUILD, FDSM, Argument, Background, UserTest, attempt, own_subne
 
 STEPPER = BUILD / "bin" / "test-stepper"
 SMALL: list[Argument] = ["--size", "16M"]
+# Begins a script that does not use the block, and is to succeed.
+ATTACH = f"{shlex.quote(str(STEPPER))} peek >/dev/null; "
 # Runs the command that follows as systemd runs a unit's.
 AS_UNIT = "sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "sh"
 

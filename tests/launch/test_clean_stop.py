@@ -7,7 +7,7 @@ import sys
 import time
 import unittest
 
-from jobs import HostsTest, eventually, node_pid, rank_pid, steps
+from jobs import SMALL, HostsTest, eventually, node_pid, rank_pid, steps
 from user import FDSM, Background, attempt, cluster, run
 
 # It waits at step 5 until the file "go" is there, and then runs until "end" is.
@@ -51,6 +51,21 @@ class CleanStop(HostsTest):
         (self.folder / "end").touch()
         status, output = self.start("--continue", **same).finish()
         self.assertEqual((status, steps("begins", output)), (0, [step]), output)
+
+    def test_a_command_whose_node_dies_before_the_job_has_heard_fails(self):
+        run(FDSM, "cluster", "up", "-n", 5, *SMALL, "--lease", "20s", "--dir", self.dir)
+        self.enterContext(cluster(self.dir))
+        job = self.start("--no-node-restart")
+        job.await_line("made 5")
+        nodes = [node_pid(self.dir, node) for node in range(5)]
+        for pid in nodes[1:]:
+            os.kill(pid, signal.SIGSTOP)
+        with Background(FDSM, "stop", "--dir", self.dir) as command:
+            time.sleep(1)  # It reads the record from its node's copy, and then waits for the keepers.
+            for pid in *nodes, job.process.pid:
+                os.kill(pid, signal.SIGKILL)
+            self.assertEqual(command.finish()[0], 1, command.output)
+        eventually(lambda: not self.survivors(), "the job had gone")
 
     def test_the_command_stops_it_at_the_very_next_step_or_checkpoint(self):
         for call in "step", "checkpoint", "checkpoint_start":

@@ -7,7 +7,7 @@ import signal
 import sys
 import unittest
 
-from jobs import STEPPER, HostsTest, eventually, node_pid, rank_pid
+from jobs import ATTACH, STEPPER, HostsTest, eventually, node_pid, rank_pid
 from user import FDSM, Background, cluster, run
 
 # Rank 0 reads its input, and then all ranks step.
@@ -131,7 +131,7 @@ class Streams(HostsTest):
 
     def test_a_named_pipe_may_have_one_writer_after_another(self) -> None:
         os.mkfifo(self.folder / "in")
-        script = "cat; echo ended; until grep two; do sleep 0.02; done"
+        script = ATTACH + "cat; echo ended; until grep two; do sleep 0.02; done"
         for first in "one\n", "":
             feed = f"printf '{first}' >in & exec @ <in"
             job = self.fed(feed, *self.command(1, "-q", "--fresh"), "sh", "-c", script)
@@ -140,7 +140,8 @@ class Streams(HostsTest):
             self.assertEqual(job.finish(), (0, first + "ended\ntwo\n"))
 
     def test_what_no_rank_reads_is_left_for_the_next_command(self) -> None:
-        job = self.fed("seq 3 | { @; cat; }", *self.command(1, "-q"), "sh", "-c", "read -r one; sleep 0.2")
+        script = ATTACH + "read -r one; sleep 0.2"
+        job = self.fed("seq 3 | { @; cat; }", *self.command(1, "-q"), "sh", "-c", script)
         self.assertEqual(job.finish(), (0, "2\n3\n"))
 
     def test_a_caller_that_reads_on_while_the_hosts_gather_keeps_its_place(self) -> None:
@@ -225,7 +226,7 @@ class Streams(HostsTest):
     def test_jobs_that_share_a_descriptor_take_each_of_its_lines_once(self) -> None:
         self.enterContext(cluster(self.dir, 5))
         nodes = " ".join(str(node_pid(self.dir, node)) for node in range(1, 4))
-        script = "echo started; cat go; head -c 2 <&7"
+        script = ATTACH + "echo started; cat go; head -c 2 <&7"
         os.mkfifo(self.folder / "go")
         # Another reader takes a line while the launcher waits for the cluster, and one while its rank waits.
         other = f"kill -STOP {nodes}; @ & sleep 0.5; head -c 2 <&7; kill -CONT {nodes}; "
@@ -268,7 +269,7 @@ class Streams(HostsTest):
         self.assertIn("left 2 3", self.finish(job))
 
     def test_what_no_rank_reads_of_another_descriptor_is_left_too(self) -> None:
-        program = *self.command(1, "-q"), "sh", "-c", "read -r one <&7; sleep 0.2"
+        program = *self.command(1, "-q"), "sh", "-c", ATTACH + "read -r one <&7; sleep 0.2"
         for feed in "{ @; cat <&7; } 7< <(seq 3)", "seq 3 >in; { @; cat <&7; } 7<in":
             self.assertEqual(self.fed(feed, *program).finish(), (0, "2\n3\n"))
             shutil.rmtree(self.dir)

@@ -1,18 +1,22 @@
 """A shared folder whose file locks do not reach other hosts. No two hosts may open one node's data."""
 
+import contextlib
+import fcntl
 import os
+import select
 import signal
 import unittest
 from pathlib import Path
 
 from jobs import HostsTest, environment_of, eventually, from_outside, node_pid
-from user import BUILD, FDSM, Background, attempt
+from user import BUILD, FDSM, Background
 
-LUSTRE = 0x0BD00BD0
+LUSTRE, NFS = 0x0BD00BD0, 0x6969
 
 
-class LocalLocks(HostsTest):
+class LocksTest(HostsTest):
     shared = True
+    file_system = LUSTRE
 
     def setUp(self) -> None:
         super().setUp()
@@ -27,7 +31,7 @@ class LocalLocks(HostsTest):
             socket.unlink()
 
     def on(self, host):
-        odd = {"ODD_TYPE": str(LUSTRE), "ODD_LOCK_HOST": str(host)}
+        odd = {"ODD_TYPE": str(self.file_system), "ODD_LOCK_HOST": str(host)}
         return os.environ | odd | {"LD_PRELOAD": str(BUILD / "lib" / "libtest-odd-file-system.so")}
 
     def up(self, hosts, *options):
@@ -48,6 +52,20 @@ class LocalLocks(HostsTest):
         self.signal_all(signal.SIGKILL)
         eventually(lambda: not self.survivors(), "the nodes had ended")
 
+    def start_first_elsewhere(self, **hosts):
+        with self.first_elsewhere(**hosts) as command:
+            return command.finish()
+
+    def first_elsewhere(self, last=0, host=5):
+        self.hide_sockets()
+        description = self.dir / "cluster.toml"
+        old, new = f"{self.prefix}{last + 1}", f"{self.prefix}{host + 1}"
+        description.write_text(description.read_text().replace(f'{old}"', f'{new}"'))
+        up = FDSM, "cluster", "up", "--dir", self.dir, "--host", new, "--no-wait"
+        return Background(*up, env=self.on(host))
+
+
+class LocalLocks(LocksTest):
     def test_nodes_that_are_only_silent_keep_their_data_and_killed_ones_do_not(self) -> None:
         self.hide_sockets()
         self.signal_all(signal.SIGSTOP)
@@ -61,14 +79,6 @@ class LocalLocks(HostsTest):
         """To other hosts, node 0's port looks as it does behind a firewall that rejects."""
         entry = self.dir / "node-0" / "holders" / "1"
         entry.write_text(entry.read_text().replace(f" {self.prefix}1 ", f" {self.prefix}20 "))
-
-    def start_first_elsewhere(self, last=0, host=5):
-        self.hide_sockets()
-        description = self.dir / "cluster.toml"
-        old, new = f"{self.prefix}{last + 1}", f"{self.prefix}{host + 1}"
-        description.write_text(description.read_text().replace(f'{old}"', f'{new}"'))
-        up = FDSM, "cluster", "up", "--dir", self.dir, "--host", new, "--no-wait"
-        return attempt(*up, env=self.on(host))
 
     def test_a_move_that_was_held_up_until_the_old_hosts_ran_starts_no_node_twice(self) -> None:
         status, output = self.start_first_elsewhere()
@@ -108,6 +118,30 @@ class LocalLocks(HostsTest):
             description.write_text("move = 7\n" + description.read_text())
             os.kill(node_pid(self.dir, 0), signal.SIGKILL)
             job.await_line("has moved to other hosts")
+
+
+class KilledStarts(LocksTest):
+    def kill_all(self):
+        """Returns once their files and ports are closed too."""
+        handles = [self.enterContext(open(os.pidfd_open(pid))) for pid in self.survivors()]
+        for handle in handles:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(handle.fileno(), signal.SIGKILL)
+            select.select([handle], [], [])
+
+    def kill_a_host_as_it_opens_the_log_and_start_the_next(self):
+        self.kill_all()
+        self.addCleanup(signal.signal, signal.SIGIO, signal.signal(signal.SIGIO, signal.SIG_IGN))
+        with (self.dir / "node-0" / "data" / "log").open() as log:
+            fcntl.fcntl(log, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            with self.first_elsewhere():
+                eventually(lambda: fcntl.fcntl(log, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "it was at the log")
+                self.kill_all()
+        return self.start_first_elsewhere(last=5, host=6)
+
+    def test_a_host_that_is_killed_as_it_starts_leaves_the_data_to_the_next(self):
+        status, output = self.kill_a_host_as_it_opens_the_log_and_start_the_next()
+        self.assertEqual(status, 0, output)
 
 
 if __name__ == "__main__":

@@ -2,13 +2,14 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import tomllib
 import unittest
 from unittest import mock
 
-from jobs import AS_UNIT, SMALL, STEPPER, HostsTest, eventually, rank_pid, steps
+from jobs import ATTACH, AS_UNIT, SMALL, STEPPER, HostsTest, eventually, rank_pid, steps
 from user import BUILD, FDSM, Background, attempt, cluster, python_on, run
 
 
@@ -70,7 +71,7 @@ class Company(HostsTest):
             run(FDSM, "cluster", "add", "--dir", self.dir_of(host), f"{self.prefix}5:2")
 
         def launch(host):
-            options = "--wait-for-hosts", "15s", "--", "sh", "-c", "echo ran $FDSM_RANK"
+            options = "--wait-for-hosts", "15s", "--", "sh", "-c", ATTACH + "echo ran $FDSM_RANK"
             return self.enterContext(Background(FDSM, "run", "-n", 6, *self.where(host), *options))
 
         hosts = [launch(host) for host in range(4)]
@@ -233,6 +234,22 @@ class Elsewhere(HostsTest):
         self.stop(self.step([1, 2, 3, 4, 5]))
         shutil.rmtree(self.dir_of(1))
         self.assertIn("resuming", self.finish(*self.step([1, 2, 3, 4, 5], RESTART_COUNT="1")))
+
+    def test_a_wiped_host_joins_although_only_some_nodes_are_numbered_as_in_its_list(self) -> None:
+        self.list_hosts(5)
+        self.stop(self.step([1, 2, 3, 4, 5]))
+        shutil.rmtree(self.dir_of(5))
+        # As after allocations in which hosts 2 and 3 have each been away, and have taken each other's places.
+        for old, new in (2, 0), (3, 2), (0, 3):
+            self.dir_of(old).rename(self.dir_of(new))
+        for description in self.folder.glob("host-*/run/cluster.toml"):
+            swapped = re.sub(r'\.([23])"', lambda host: f'.{5 - int(host[1])}"', description.read_text())
+            description.write_text(swapped)
+        tasks = self.step([1, 2, 3, 4], "--continue", JOB_ID="8", STEP_NODELIST=f"{self.prefix}[1-5]")
+        eventually(lambda: len(list(self.folder.glob("host-*/run/node-*/socket"))) == 4, "the others ran")
+        tasks += self.step([5], "--continue", JOB_ID="8", STEP_NODELIST=f"{self.prefix}[1-5]")
+        eventually((self.dir_of(5) / "run/node-4/socket").exists, "the wiped host had joined")
+        self.assertIn("resuming", self.finish(*tasks))
 
     def test_a_job_that_is_submitted_again_does_not_start_over_where_hosts_share_no_folder(self) -> None:
         self.list_hosts(6)

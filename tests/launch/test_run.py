@@ -4,13 +4,13 @@ import signal
 import unittest
 from pathlib import Path
 
-from jobs import SMALL, STEPPER, JobTest, eventually, from_outside, rank_pid, steps
+from jobs import ATTACH, SMALL, STEPPER, JobTest, eventually, from_outside, rank_pid, steps
 from user import FDSM, Background, cluster, run
 
 
 class Run(JobTest):
     def test_ranks_get_their_place_and_arguments_as_they_are(self) -> None:
-        script = 'test -S "$FDSM_SOCKET" && printf "%s of %s %s" $FDSM_RANK $FDSM_RANKS "$1"'
+        script = ATTACH + 'test -S "$FDSM_SOCKET" && printf "%s of %s %s" $FDSM_RANK $FDSM_RANKS "$1"'
         output = run(
             FDSM, "run", "-n", 3, *SMALL, "--label", "-q", "--", "sh", "-c", script, "sh", "[$a; b,c]"
         )

@@ -6,7 +6,7 @@ import signal
 import unittest
 from pathlib import Path
 
-from jobs import STEPPER, JobTest, rank_pid, steps
+from jobs import STEPPER, JobTest, eventually, node_pid, rank_pid, steps
 from test_slurm import SlurmTest
 from user import FDSM, Background, attempt, run
 
@@ -24,11 +24,12 @@ class BatchTest(SlurmTest):
         (self.folder / "draft").write_text(" ".join(f"{name}={value}" for name, value in fields.items()))
         (self.folder / "draft").rename(self.folder / "job")
 
-    def start(self, options="", job=7, redirect="", **variables):
+    def start(self, options="", job=7, redirect="", hosts=1, **variables):
         slurm = {"SLURM_JOB_ID": str(job), "SLURM_CLUSTER_NAME": "test", "FDSM_DIR": "run"} | variables
         batch = f"fdsm batch --size 16M {options} 1 ./model {redirect}"
         # In a session of its own, so that a signal from here comes from outside the job.
-        return self.submit({1: 1}, f"setsid env PATH=$PWD/bin:$PATH SLURM_TASK_PID=$$ {batch}", **slurm)
+        line = f"setsid env PATH=$PWD/bin:$PATH SLURM_TASK_PID=$$ {batch}"
+        return self.submit(dict.fromkeys(range(1, hosts + 1), 1), line, **slurm)
 
     def member(self, index, options="", chain="--chain", **more):
         self.slurm_says(ArrayTaskId=index)
@@ -176,6 +177,20 @@ class Requeues(BatchTest):
             self.assertEqual(job.finish()[0], 75, job.output)
         self.assertIn("its last 5 starts have saved no new step", job.output)
         self.assert_requeues(4)
+
+    def test_a_frozen_host_does_not_hold_the_requeue_up(self):
+        job = self.start("--stop-on USR1", hosts=5)
+        job.await_line("passed")
+        first, last = (steps(f"{self.prefix}{host} has pid", job.output)[0] for host in (1, 5))
+        for pid in last, node_pid(self.folder / "run", 4):
+            os.kill(pid, signal.SIGSTOP)
+        os.kill(first, signal.SIGUSR1)
+        try:
+            eventually((self.folder / "requeues").exists, "the job was requeued")
+        finally:
+            os.kill(last, signal.SIGKILL)
+        self.assertEqual(job.finish()[0], 75)
+        eventually(lambda: not self.survivors(), "the frozen host had gone")
 
     def test_sruns_defaults_do_not_divert_a_launchers_news(self):
         self.finish(self.start(SLURM_STDERRMODE="errors"))

@@ -10,7 +10,7 @@ import time
 import tomllib
 import unittest
 
-from jobs import STEPPER, HostsTest, eventually, node_pid, rank_pid, steps
+from jobs import ATTACH, STEPPER, HostsTest, eventually, node_pid, rank_pid, steps
 from user import FDSM, Background, attempt, cluster, python_on, run
 
 
@@ -99,7 +99,7 @@ class Waits(HostsTest):
             self.assert_fails(1, "rank 1 exited", *command, *program)
 
     def test_a_rank_that_finishes_long_before_the_others_causes_no_warning(self) -> None:
-        run(*self.command(3), "sh", "-c", "test $FDSM_RANK = 1 || sleep 2")
+        run(*self.command(3), "sh", "-c", ATTACH + "test $FDSM_RANK = 1 || sleep 2")
         self.assertNotIn("ending rank", (self.dir / "node-1" / "log").read_text())
 
 
@@ -124,7 +124,7 @@ class Suspension(HostsTest):
         self.suspend_a_launcher(0, 1, STEPPER, self.stop_file)
 
     def test_so_do_hosts_whose_ranks_work_without_barriers(self) -> None:
-        script = 'until test -e "$0"; do test $FDSM_RANK = 1 || echo passed 0; sleep 0.1; done'
+        script = ATTACH + 'until test -e "$0"; do test $FDSM_RANK = 1 || echo passed 0; sleep 0.1; done'
         self.suspend_a_launcher(1, 2, "sh", "-c", script + "; echo ends at step 0", self.stop_file)
 
     def test_ranks_that_wait_for_those_of_a_suspended_launcher_are_given_up_on(self) -> None:

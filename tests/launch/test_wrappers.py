@@ -122,9 +122,9 @@ class Wrappers(Wrapped):
         model = self.folder / "model"
         model.write_text(f"#!{sys.executable}\n{MODEL}")
         script = "sh", "-c", "./model pass | cat"
-        for options, expected in ((), 0), (["--continue"], 1):
+        for options in (), ["--continue"]:
             status, output = attempt(*self.command(2, *options), *script, cwd=self.folder)
-            self.assertEqual((status, "without attaching" in output), (expected, True), output)
+            self.assertEqual((status, "without attaching" in output), (1, True), output)
         # A job is its scripts too, so the one that starts the model stays as it was.
         model.chmod(0o700)
         status, output = attempt(*self.command(2, "--continue"), *script, cwd=self.folder)
@@ -133,16 +133,24 @@ class Wrappers(Wrapped):
     def test_nor_if_only_one_rank_lacks_it(self):
         program = sys.executable, "-c", f"{OPENS}; cells[0] = 1"
         script = "sh", "-c", '(test $FDSM_RANK = 0 && exec "$@"; ./missing) | cat', "sh", *program
-        self.assertIn("rank 1 exited with 0 without attaching", attempt(*self.command(2), *script)[1])
+        self.assert_fails(1, "rank 1 is a script", *self.command(2), *script)
         self.assert_fails(1, "has no checkpoint to go back to", *self.command(2, "--continue"), *script)
 
-    def test_without_continue_the_status_is_still_the_wrappers(self):
-        status, output = attempt(*self.command(1), "sh", "-c", "./missing | cat")
+    def test_without_continue_it_fails_too_unless_nothing_can_have_hidden_a_status(self):
+        driver = sys.executable, "-c", "import os; os.system('./missing')"
+        for program in ("sh", "-c", "./missing | cat"), ("sh", "-c", "missing; true"), driver:
+            self.assert_fails(1, "without attaching", *self.command(1, "--fresh"), *program)
+        status, output = attempt(*self.command(1, "--fresh"), "true")
+        self.assertEqual((status, "does not record this job as done" in output), (0, True), output)
+
+    def test_a_driver_that_starts_no_process_still_gives_its_own_status(self):
+        driver = "import os; os.path.exists('missing') and os.system('./missing')"
+        status, output = attempt(*self.command(1), sys.executable, "-c", driver)
         with known_issue("wrapper-hides-missing-program"):
             self.assertNotEqual(status, 0, output)
 
     def test_one_that_dies_before_it_first_attaches_is_no_success(self):
-        for end, status in ("os.kill(os.getpid(), 9)", 137), ("exit(4)", 4), ("os._exit(0)", 0), ("pass", 0):
+        for end, status in ("os.kill(os.getpid(), 9)", 137), ("exit(4)", 4), ("os._exit(0)", 1), ("pass", 1):
             program = sys.executable, "-c", f"import fdsm, os; {end}"
             result = attempt(*self.command(1, "--fresh"), "sh", "-c", PIPE, "sh", *program)
             self.assertEqual(result[0], status, result[1])
@@ -237,7 +245,8 @@ class Elsewhere(Wrapped):
             self.assert_ends(result, 137 if strike == "die()" else 4, "of rank 0")
         missing = FDSM, "join", "--dir", self.dir, "--fresh", "--", "sh", "-c", "./missing | cat"
         for command in missing, [word for word in missing if word != "--fresh"]:
-            self.assertIn("does not record this job as done", attempt(*command, env=os.environ | place)[1])
+            status, output = attempt(*command, env=os.environ | place)
+            self.assertEqual((status, "without attaching" in output), (1, True), output)
 
 
 if __name__ == "__main__":

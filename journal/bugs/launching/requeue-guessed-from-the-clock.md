@@ -6,5 +6,5 @@
 - **Cause:** `fdsm batch` saw only status 75, and asked Slurm once whether the limit was near. It took each SIGTERM for a cancellation. Slurm's commands inherited the user's defaults.
 - **Fix:** The record keeps who asked for a stop, and launchers pass that on. One function, `judge_requeue`, decides from their news and the controller's view, and its reason is printed. The request is repeated until it is answered.
   A SIGTERM that neither Slurm nor the script has sent is a shutdown. A launcher that has missed the end is not waited for once the others have gone. The defaults are withheld.
-- **Test:** `launch.requeues`; `slurm.frozen_host`.
+- **Test:** `launch.requeues`.
 - **Cost:** Slurm's warning cannot be told from a user's `scancel --signal`, so the signal of `--stop-on` requeues within the 18 hours that `--signal` can reach. The record has a new field.

@@ -122,8 +122,10 @@ class Line {
 
 class Founding {
  public:
-  Founding(const Site& site, bool formatted, const ClusterKey& key, const SiteOptions& options)
+  Founding(const Site& site, bool formatted, const ClusterKey& key, const SiteOptions& options,
+           const Invitation& invitation)
       : site_(site),
+        invitation_(invitation),
         formatted_(formatted),
         key_(key),
         deadline_(boot_time() + options.patience),
@@ -300,6 +302,7 @@ class Founding {
 
   /// Tries one more host that has not reported. Returns the id of the cluster that runs, if one does.
   Result<std::optional<std::uint64_t>> find_running_cluster() {
+    if (const std::optional<std::uint64_t> cluster = invitation_()) return cluster;
     for (std::size_t tried = 0; tried < others_.size(); ++tried) {
       const NodeId host = others_[probes_++ % others_.size()];
       if (reported_.contains(host)) continue;
@@ -339,6 +342,7 @@ class Founding {
   }
 
   const Site& site_;
+  const Invitation& invitation_;
   const ClusterConfig& config_ = site_.config;
   NodeId self_ = site_.host();
   bool formatted_;
@@ -360,8 +364,8 @@ class Founding {
 }  // namespace
 
 Result<Verdict> report_unused(const Site& site, bool formatted, const ClusterKey& key,
-                              const SiteOptions& options) {
-  Founding founding{site, formatted, key, options};
+                              const SiteOptions& options, const Invitation& invitation) {
+  Founding founding{site, formatted, key, options, invitation};
   return site.host() == NodeId{} ? founding.collect() : founding.report();
 }
 

@@ -17,9 +17,12 @@ struct Verdict {
   std::uint64_t cluster = 0;
 };
 
+/// The id of a running cluster that this host cannot find by its own host list, if there is one.
+using Invitation = std::function<std::optional<std::uint64_t>()>;
+
 /// For a founder on which no node has started. `formatted`: all its nodes are, for the site's id. The first
 /// host collects the reports, on the port below its first node's.
 [[nodiscard]] Result<Verdict> report_unused(const Site& site, bool formatted, const ClusterKey& key,
-                                            const SiteOptions& options);
+                                            const SiteOptions& options, const Invitation& invitation);
 
 }  // namespace fdsm::launch

@@ -320,27 +320,32 @@ std::optional<ClusterConfig> ungrouped(const Site& site, const SiteOptions& opti
 
 /// A cluster that has had other hosts, or is old, is not the one that a blank host works out from its
 /// command.
-bool accept_invitation(Site& site, const SiteOptions& options, const ClusterKey& key) {
-  auto config = Replacement{site.folder, options}.invitation();
-  if (!config) config = ungrouped(site, options, key);
-  if (!config || config->id == site.config.id) return false;
+std::optional<Site> as_member_of(const std::optional<ClusterConfig>& config, const Site& site,
+                                 const SiteOptions& options, const ClusterKey& key) {
+  if (!config || config->id == site.config.id) return std::nullopt;
   Site invited = site;
   invited.config = *config;
   if (!find_own_nodes(invited, options) ||
       running_cluster(invited, key).value_or(Sighting{}).cluster != config->id)
-    return false;
-  site = std::move(invited);
-  say("this host is blank; it joins the cluster that the others run, and catches up");
-  return true;
+    return std::nullopt;
+  return invited;
 }
 
 Result<> found_among_hosts(Site& site, const SiteOptions& options, const ClusterKey& key) {
+  std::optional<Site> invited;
+  const Invitation invitation = [&] {
+    if (!invited) invited = as_member_of(Replacement{site.folder, options}.invitation(), site, options, key);
+    return invited ? std::optional{invited->config.id} : std::nullopt;
+  };
   while (true) {
     const bool formatted = awaits_first_start(site);
-    const auto verdict = report_unused(site, formatted, key, options);
-    if (!verdict || verdict->kind == Verdict::Kind::join) {
-      if (accept_invitation(site, options, key))
-        return take_id(site, site.config.id).and_then([&] { return remove_formatting_mark(site.folder); });
+    const auto verdict = report_unused(site, formatted, key, options, invitation);
+    if ((!verdict || verdict->kind == Verdict::Kind::join) && !invitation())
+      invited = as_member_of(ungrouped(site, options, key), site, options, key);
+    if (invited) {
+      site = *invited;
+      say("this host is blank; it joins the cluster that the others run, and catches up");
+      return take_id(site, site.config.id).and_then([&] { return remove_formatting_mark(site.folder); });
     }
     FDSM_TRY(verdict);
     const bool known = verdict->cluster == site.config.id;

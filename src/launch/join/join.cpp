@@ -80,6 +80,8 @@ class Member {
       if (stop_signal_ != 0) return Result<>{fail(fmt::format("rank {} {}", rank_, how.describe()))};
       return finish(how).and_then([&] { return await_end(); });
     });
+    if (done && record.unattached != 0 && record.state == State::failed && (rank_ == 0 || under_mpi_))
+      say("the job has ended: {}", record.reason.get());
     if (done) return enlistment_.status();
     (void)connection_.call(call::Patience{false}, call_timeout_);
     // Closing the job would end the ranks that are still seeing to the same signal.
@@ -143,6 +145,7 @@ class Member {
       }
     }
     process->signal_group(SIGKILL);
+    was_wrapper_ = process->was_wrapper();
     const Exit exit = process->reap().value_or(Exit{.signal = SIGKILL});
     return patient.map([&] { return exit; });
   }
@@ -220,7 +223,7 @@ class Member {
       if (saved->value >= record.attempt)
         return job::refuse(fmt::format("the last stores of rank {} were lost", rank_));
       if (report && !report->attached)
-        JOB_TRY(enlistment_.submit(job::NoteUnattached{record.attempt, rank_}));
+        JOB_TRY(enlistment_.submit(job::NoteUnattached{record.attempt, rank_, was_wrapper_}));
       JOB_TRY(enlistment_.report_done());
       return "";
     });
@@ -276,6 +279,7 @@ class Member {
   StopWatch stop_watch_{order_.stop, site_.folder.root};
   JobWatch job_watch_{site_, job::NodeSet{}.set(raw(connection_.node())), false};
   unsigned looks_ = 0;
+  bool was_wrapper_ = false;
   std::optional<int> status_;  ///< Of a rank that has not ended well.
   job::Blame blame_ = job::Blame::unknown;
   std::optional<Departure> departure_;

@@ -12,6 +12,7 @@
 #include <charconv>
 #include <csignal>
 #include <cstring>
+#include <sstream>
 
 #include "launch/processes/guardian.h"
 #include "system/clock.h"
@@ -136,6 +137,16 @@ void Process::signal_group(int number) const {
 }
 
 bool Process::stopped() const { return is_stopped(pid_); }
+
+bool Process::was_wrapper() const {
+  constexpr int fields_to_faults_of_children = 9;
+  const std::string status = read_file(fmt::format("/proc/{}/stat", pid_)).value_or("");
+  const std::size_t name_end = status.rfind(')');
+  std::istringstream fields{status.substr(name_end + 1)};
+  std::string faults = "0";
+  for (int field = 0; field < fields_to_faults_of_children; ++field) fields >> faults;
+  return faults != "0" || status.substr(0, name_end).ends_with("sh");
+}
 
 bool Process::ends_within(Duration patience) const {
   pollfd end{.fd = fd(), .events = POLLIN};

@@ -62,6 +62,8 @@ class Process {
   void signal_group(int number) const;
   /// By SIGSTOP or a debugger.
   [[nodiscard]] bool stopped() const;
+  /// For a child that has ended, and is not reaped: it was a shell, or has run other programs.
+  [[nodiscard]] bool was_wrapper() const;
   [[nodiscard]] bool ends_within(Duration patience) const;
   /// Once it has ended. Nothing is known of one that was not our child.
   std::optional<Exit> reap() const;  // NOLINT(*-nodiscard): not every caller cares how.

@@ -110,8 +110,9 @@ void RankGroup::bury(std::uint32_t rank) {
   if (read_file(pid_file(rank)).value_or("") == fmt::format("{}\n", dead.process.pid())) {
     ::unlink(pid_file(rank).c_str());
   }
+  const bool was_wrapper = dead.process.was_wrapper();
   const Exit exit = dead.process.reap().value_or(Exit{.signal = SIGKILL});
-  exits_.push_back({rank, dead.node, exit});
+  exits_.push_back({rank, dead.node, exit, was_wrapper});
 }
 
 std::filesystem::path RankGroup::pid_file(std::uint32_t rank) const {

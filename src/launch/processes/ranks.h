@@ -23,6 +23,7 @@ struct RankExit {
   std::uint32_t rank = 0;
   NodeId node{};
   Exit exit;
+  bool was_wrapper = false;
   bool lost_its_node = false;  ///< At any time since the rank started.
   bool operator==(const RankExit&) const = default;
 };
