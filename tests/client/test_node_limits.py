@@ -46,6 +46,10 @@ class NodeLimits(UserTest):
                 found += [link] if re.search(pattern, os.readlink(link)) else []
         return found
 
+    def leave_no_descriptor(self, hard_limit):
+        free = set(range(hard_limit)) - {int(link.name) for link in self.files_of_node("")}
+        resource.prlimit(self.pid(), resource.RLIMIT_NOFILE, (min(free), hard_limit))
+
     def read_a_word(self):
         with fdsm.attach(socket_of(self.dir)) as block:
             self.assertEqual(block.read(0, 8), bytes(8))
@@ -63,10 +67,11 @@ class NodeLimits(UserTest):
     def test_a_node_with_no_descriptor_left_turns_a_program_away(self):
         self.start("--size", "16M")
         limits = resource.prlimit(self.pid(), resource.RLIMIT_NOFILE)
-        numbers = {int(link.name) for link in self.files_of_node("")}
-        resource.prlimit(self.pid(), resource.RLIMIT_NOFILE, (min(set(range(1024)) - numbers), limits[1]))
         for _ in range(3):
-            self.assertRaises(fdsm.Unavailable, fdsm.attach, socket_of(self.dir))
+            with self.assertRaises(fdsm.Unavailable):
+                while True:  # A peer's connection may have closed meanwhile.
+                    self.leave_no_descriptor(limits[1])
+                    self.read_a_word()
         resource.prlimit(self.pid(), resource.RLIMIT_NOFILE, limits)
         self.read_a_word()
 

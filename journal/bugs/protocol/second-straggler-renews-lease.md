@@ -10,4 +10,6 @@
   In the seed, the shard then serves at 12.51 s, where it had not by 13.52 s.
 - **Still open:** Stragglers that keep their order renew the lease from their arrival (`second-straggler-renews-lease`), and by the code so does a repeat of the newest batch.
   They look like the batches of a host whose clock has stood still a little. Dating them all by the sender's clock could end a lease early at the keeper, so that was not built.
+- **Tried, and taken back:** Dating them so, and promising nothing in their echoes until a batch is timely or echoes a later one. That met the bound.
+  But a healthy host whose link had just become slow then got its lease a round trip later, and it lapsed 51 times in `SlowLink.SavesLeaveRoomForHeartbeats`.
 - **Test:** `KnownWaits.AnOvertakenStraggler*`, and the planted bug `overtaken-straggler-renews`. `TwoLinks.NoOrderOf*` checks in random orders that no lease ends early at its giver.
