@@ -9,6 +9,7 @@ import unittest
 from pathlib import Path
 
 from jobs import HostsTest, environment_of, eventually, from_outside, node_pid
+from known_issue import known_issue
 from user import BUILD, FDSM, Background
 
 LUSTRE, NFS = 0x0BD00BD0, 0x6969
@@ -142,6 +143,13 @@ class KilledStarts(LocksTest):
     def test_a_host_that_is_killed_as_it_starts_leaves_the_data_to_the_next(self):
         status, output = self.kill_a_host_as_it_opens_the_log_and_start_the_next()
         self.assertEqual(status, 0, output)
+
+    def test_so_it_should_where_hosts_cache_names(self):
+        self.file_system = NFS
+        status, output = self.kill_a_host_as_it_opens_the_log_and_start_the_next()
+        self.assertTrue(status == 0 or "may still run on" in output, output)
+        with known_issue("killed-start-blocks-move"):
+            self.assertEqual(status, 0)
 
 
 if __name__ == "__main__":

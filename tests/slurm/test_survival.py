@@ -4,6 +4,7 @@ import json
 import re
 import unittest
 
+from known_issue import known_issue
 from rig import Job, RigTest, until
 
 STEPPER = "test-stepper stop slow"
@@ -84,6 +85,18 @@ class EarlyReboot(StepperTest):
         rig.boot(host)
         job.await_words("resuming from the checkpoint")
         self.finish(job)
+
+
+class PowerBlip(StepperTest):
+    def test_a_job_that_loses_all_its_launchers_with_its_batch_host_should_not_idle(self):
+        rig = self.start_rig(2, down_after=300)
+        job = self.start("-N2")
+        for host in "n1", "n2":
+            rig.cut_power(host)
+        rig.boot("n2")
+        rig.root("scontrol", "update", "NodeName=n1", "State=DOWN", "Reason=off")
+        with known_issue("power-blip-idles-job"):
+            until(lambda: job.field("T") != "RUNNING", "it was requeued", seconds=5)
 
 
 class UnheardFinish(StepperTest):
