@@ -130,7 +130,7 @@ int prepare_restore(Attachment& self, OpenCall& call) {
   if (self.link->inherited()) return FDSM_OK;  // It is refused next.
   flushing::watch_runtimes();
   call.has_private_state = !self.private_state.empty();
-  return self.private_state.before_restore();
+  return self.private_state.before_restore(self);
 }
 
 void put_back(Attachment& self, OpenCall& call, std::uint64_t step) {

@@ -39,6 +39,7 @@ int prepare(const std::string& refusal, const std::function<Result<>()>& stages)
 
 }  // namespace
 
+bool has_functions() { return !all_of(&Preparations::callbacks).empty(); }
 bool is_preparing() { return prepares; }
 
 // Each stage may write into the buffers of the next.

@@ -25,7 +25,9 @@ struct Preparations {
 /// The same before a restore, or what is still in a buffer would outlast the cut. Until the program has begun
 /// its steps, the functions of fdsm_before_checkpoint are left out, since what they use may not exist yet.
 [[nodiscard]] int prepare_cut(bool has_stepped);
-/// Whether this thread is in the middle of either.
+/// Whether fdsm_before_checkpoint has given any handle one.
+[[nodiscard]] bool has_functions();
+/// Whether this thread is in the middle of a preparation.
 [[nodiscard]] bool is_preparing();
 
 }  // namespace fdsm

@@ -96,6 +96,45 @@ class Buffers(ModelTest):
             }"""), status=137)
         self.assertEqual(self.text(), "line")
 
+    def test_layers_over_a_compressor_are_flushed_from_the_outside_in(self):
+        self.job(python("""
+            import gzip, io, zlib
+            logs = {name: io.BufferedWriter(gzip.open(name, "ab")) for name in "0123456789"}
+            for name, log in logs.items():
+                block.keep_file(name)
+            for log in logs.values():
+                log.write(b"line")
+            block.checkpoint(1)
+            assert {zlib.decompressobj(31).decompress(open(name, "rb").read()) for name in logs} == {b"line"}
+            """))
+
+    def test_the_search_for_python_files_leaves_other_threads_tuples_alone(self):
+        self.job(python("""
+            from concurrent.futures import ThreadPoolExecutor
+            log = open("log", "a"); block.keep_file("log"); sys.setswitchinterval(1e-4)
+            work = ThreadPoolExecutor(1).submit(lambda: [tuple(x for x in "abc") for _ in range(500_000)])
+            while not work.done():
+                block.checkpoint(1)
+            work.result()
+            """))
+
+    def test_all_ranks_run_their_functions_as_they_go_back_if_one_keeps_a_file(self):
+        self.job(python("""
+            block.rank or block.keep_file("log")
+            block.before_checkpoint(block.barrier), block.restore(), block.restore()
+            """), ranks=2)
+
+    def test_a_failed_close_refuses_the_checkpoint(self):
+        output = self.job(self.build("model.c", """
+            int main(void) {
+              fdsm_t* dsm;
+              FILE* const log = fopen("log", "a");
+              CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_keep_file(dsm, "log"));
+              fill_disk(1), fputs("1", log), fclose(log), fill_disk(0);
+              CHECK(fdsm_checkpoint(dsm, 1) == FDSM_OK);
+            }"""), status=3)
+        self.assertIn("log lacks output", output)
+
     def test_a_compressor_that_has_no_flush_is_refused(self):
         code = "import lzma; block.keep_file('log'); log = lzma.open('log', 'at'); block.checkpoint(1)"
         self.assertIn("a LZMAFile cannot be flushed", self.job(python(code), status=1))

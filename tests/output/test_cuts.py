@@ -81,6 +81,37 @@ class Cuts(ModelTest):
         self.assertIn("has another job's output", self.job(ONE_STEP, "--resume", folder="b", status=1))
         self.assertEqual(self.text("out/log"), "abxa")
 
+    def test_a_file_that_is_kept_after_a_checkpoint_which_is_not_committed_is_cut(self):
+        self.job(ONE_STEP, ranks=1)
+        self.job(python("""
+            import contextlib
+            block.restore()
+            if block.rank == 1:
+                block.keep_file("spoilt"), os.mkdir("spoilt")
+            with contextlib.suppress(fdsm.Invalid):
+                block.checkpoint(2), sys.exit("it was not refused")
+            block.rank or block.keep_file("out/log")
+            """), "--resume", ranks=2)
+        self.assertEqual(self.text("out/log"), "0")
+
+    def test_a_large_tail_that_will_be_written_again_takes_no_room(self):
+        self.job(python("""
+            block.keep_file("log"), block.restore(), append("log", "saved"), block.checkpoint(1)
+            append("log", "x" * 2_000_000), block.restore()
+            """))
+        self.assertEqual((self.text(), list(self.folder.glob(".*cut"))), ("saved", []))
+
+    def test_a_gzip_file_that_another_run_has_left_open_stays_readable(self):
+        code = python("""
+            import gzip
+            block.keep_file("log"), block.restore()
+            with gzip.open("log", "at") as log:
+                log.write("run,"), block.checkpoint(1), die_once()
+            assert gzip.open("log", "rt").read() == "run,run,"
+            """)
+        self.job(code, "--max-restarts", 0, status=137)
+        self.job(code, "--fresh")
+
     def test_ranks_keep_new_files_while_others_change_their_tables(self):
         self.job(python("""
             block.restore()

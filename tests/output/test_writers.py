@@ -65,6 +65,21 @@ class Writers(ModelTest):
             end"""), ranks=2)
         self.assertEqual(self.text(), "12345678")
 
+    def test_unbuffered_fortran_streams_cut_nothing_of_each_others(self):
+        model = self.build("model.f90", """
+            use fdsm
+            type(fdsm_block) :: dsm
+            call dsm%attach(); call dsm%keep_file('log')
+            open (10, file='log', access='stream', form='formatted', position='append')
+            do i = 1, 6
+              call dsm%barrier()
+              if (mod(i, 2) == dsm%rank) write (10, '(i0)') i
+            end do
+            call dsm%detach()
+            end""")
+        self.job(("env", "GFORTRAN_UNBUFFERED_ALL=1", *model), ranks=2)
+        self.assertEqual(self.text().split(), list("123456"))
+
     def test_a_fortran_record_that_other_output_has_come_into_fails_the_job(self):
         model = self.build("model.f90", """
             use fdsm

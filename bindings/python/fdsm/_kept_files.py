@@ -3,11 +3,14 @@
 import contextlib
 import gc
 import io
+import itertools
+import operator
 import os
 import sys
 import threading
 import traceback
-from collections.abc import Iterable
+from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any
 from weakref import WeakSet
 
@@ -15,6 +18,7 @@ from ._errors import Invalid
 
 _Inode = tuple[int, int]
 _UNFLUSHABLE = {"bz2": "BZ2File", "lzma": "LZMAFile"}
+_is_stream = partial(type.__subclasscheck__, io.IOBase.__mro__[1])
 
 
 def _inode(file: int | bytes) -> _Inode | None:
@@ -37,12 +41,25 @@ def _classes(**names: str) -> tuple[type, ...]:
     return tuple(kind for kind in found if kind is not None)
 
 
-def _file_objects(things: list[Any]) -> Iterable[io.IOBase]:
+def _tracked(is_wanted: Callable[[type], bool]) -> Iterator[Any]:
+    """Give it a built-in, and hand the result straight to list(), so that no other thread runs in between.
+
+    The collector also lists tuples that are being built, which must have no second reference when they grow.
+    """
+    things: list[object] = []
+    fill, empty = map(things.extend, map(gc.get_objects, [None])), map(list.clear, [things])
+    return itertools.chain(fill, itertools.compress(things, map(is_wanted, map(type, things))), empty)
+
+
+def _file_objects(things: list[Any]) -> Iterator[io.IOBase]:
     """Asking any other kind of stream for its descriptor may have effects."""
-    known = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
-    known_too = _classes(gzip="GzipFile", **_UNFLUSHABLE)
-    kinds = {kind for kind in set(map(type, things)) if issubclass(kind, known + known_too)}
-    return (thing for thing in things if type(thing) in kinds)
+    kinds = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, *_classes(gzip="GzipFile", **_UNFLUSHABLE)
+    return (thing for thing in things if _is_stream(type(thing)) and issubclass(type(thing), kinds))
+
+
+def _layers(stream: object) -> int:
+    inner = (getattr(stream, name, None) for name in ("buffer", "raw", "fileobj"))
+    return 1 + max((_layers(one) for one in inner if one is not None), default=0)
 
 
 def _local_variables() -> list[object]:
@@ -55,7 +72,7 @@ def _local_variables() -> list[object]:
 def _within_reach() -> list[object]:
     """The collector does not list what gc.freeze() has set apart, and nothing can put that back as it was."""
     found: dict[int, object] = {}
-    things: list[object] = gc.get_objects() + [sys.modules] + _local_variables()
+    things = list(_tracked(partial(operator.is_not, tuple))) + [sys.modules] + _local_variables()
     while new := {id(thing): thing for thing in things if id(thing) not in found and gc.is_tracked(thing)}:
         found.update(new)
         things = gc.get_referents(*new.values())
@@ -77,12 +94,12 @@ class KeptFiles:
             return
         # A new wrapper may be put round an old file at any time. The slower search is not needed for that.
         frozen = gc.get_freeze_count()
-        self._streams.update(_file_objects(gc.get_objects() if frozen == self._frozen else _within_reach()))
+        things = list(_tracked(_is_stream)) if frozen == self._frozen else _within_reach()
+        self._streams.update(_file_objects(things))
         self._frozen = frozen
-        for stream in list(self._streams):
-            if (path := paths.get(_descriptor(stream))) is None or not stream.writable():
-                continue
+        streams = [one for one in list(self._streams) if _descriptor(one) in paths and one.writable()]
+        for stream in sorted(streams, key=_layers, reverse=True):
             if isinstance(stream, _classes(**_UNFLUSHABLE)):
-                kind = type(stream).__name__
+                kind, path = type(stream).__name__, paths[stream.fileno()]
                 raise Invalid(f"a {kind} cannot be flushed; close {os.fsdecode(path)} first, or use gzip")
             stream.flush()

@@ -2,6 +2,7 @@
 #undef _FORTIFY_SOURCE  // It would define some of these functions inline.
 
 #include <netinet/in.h>
+#include <stdio_ext.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -145,13 +146,14 @@ constinit Next<ssize_t(int, void*, std::size_t, int)> next_recv{"recv"}, next_se
 constinit Next<ssize_t(int, void*, std::size_t, int, sockaddr*, socklen_t*)> next_recvfrom{"recvfrom"};
 constinit Next<ssize_t(int, void*, std::size_t, int, const sockaddr*, socklen_t)> next_sendto{"sendto"};
 constinit Next<ssize_t(int, msghdr*, int)> next_recvmsg{"recvmsg"}, next_sendmsg{"sendmsg"};
+constinit Next<int(FILE*)> next_fclose{"fclose"};
 constinit Next<ItemCall> next_fread{"fread"}, next_fwrite{"fwrite"};
 constinit Next<ItemCall> next_fread_unlocked{"fread_unlocked"}, next_fwrite_unlocked{"fwrite_unlocked"};
 
 [[maybe_unused]] const bool looked_up_early = look_up_early(
     next_preadv2, next_pwritev2, next_read, next_write, next_pread, next_pwrite, next_readv, next_writev,
     next_preadv, next_pwritev, next_recv, next_send, next_fread, next_fwrite, next_fread_unlocked,
-    next_fwrite_unlocked, next_recvfrom, next_sendto, next_recvmsg, next_sendmsg);
+    next_fwrite_unlocked, next_recvfrom, next_sendto, next_recvmsg, next_sendmsg, next_fclose);
 
 }  // namespace
 
@@ -300,6 +302,15 @@ size_t(fread_unlocked)(void* buffer, size_t size, size_t count, FILE* file) {
 
 size_t(fwrite_unlocked)(const void* buffer, size_t size, size_t count, FILE* file) {
   return pass_items(Way::out, next_fwrite_unlocked, buffer, size, count, file);
+}
+
+int fclose(FILE* file) {
+  KeptPath* const kept = KeptPath::is_any() && __fwritable(file) != 0 ? KeptPath::of(fileno(file)) : nullptr;
+  const bool had_failed = kept != nullptr && ferror(file) != 0;
+  const int result = next_fclose(file);
+  if (kept != nullptr && (had_failed || (result != 0 && errno != EBADF)))
+    kept->note_failure(result != 0 ? errno : EIO);
+  return result;
 }
 
 // With _FORTIFY_SOURCE, a call becomes one of these where the compiler knows the buffer's size.

@@ -39,6 +39,13 @@ bool Appender::follows(int descriptor) const {
   return descriptor >= 0 && descriptor == descriptor_ && inode_of(descriptor) == inode_;
 }
 
+int Appender::truncate(off_t length, int (*plain)(int, off_t)) {
+  if (length == end_) return 0;  // Whatever follows is not the unit's.
+  if (length < unbroken_from_) return errno = entangled, -1;
+  end_ = length;
+  return plain(descriptor_, length + shift_);
+}
+
 ssize_t Appender::write(void* data, std::size_t bytes) {
   const int descriptor = descriptor_;
   const off_t place = ::lseek(descriptor, 0, SEEK_CUR);

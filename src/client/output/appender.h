@@ -25,7 +25,8 @@ class Appender {
   [[nodiscard]] bool is_idle() const { return descriptor_ < 0; }
   [[nodiscard]] bool follows(int descriptor) const;
 
-  /// As the system call.
+  // As the system calls.
+  [[nodiscard]] int truncate(off_t length, int (*plain)(int, off_t));
   [[nodiscard]] ssize_t write(void* data, std::size_t bytes);
 
  private:

@@ -116,11 +116,16 @@ Result<> AppendedFile::copy_tail(std::uint64_t from, const std::filesystem::path
   const std::string what = "cannot write " + to.string();
   const Fd copy{::open(to.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600)};
   if (!copy) return fail_errno(what);
+  const off_t before = ::lseek(copy.get(), 0, SEEK_END);
   while (from < end_.length) {
     const auto text = read(from, digested_bytes);
     FDSM_TRY(text);
     if (text->empty()) break;
-    if (!append(copy.get(), *text)) return fail_errno(what);
+    if (!append(copy.get(), *text)) {
+      const int cause = errno;
+      std::ignore = ::ftruncate(copy.get(), before);
+      return fail_errno(what, cause);
+    }
     from += text->size();
   }
   return ::fdatasync(copy.get()) == 0 && sync_name(to) ? Result<>{} : fail_errno(what);

@@ -30,6 +30,16 @@ std::uint64_t new_file_id(std::string_view name) {
   return (XXH3_64bits(name.data(), name.size()) & name_bits) | (random_name() & ~name_bits);
 }
 
+bool has_file_records(Reserve& reserve) {
+  return std::ranges::any_of(
+      reserve.all_ranks().value_or(std::vector<std::uint32_t>{}), [&](std::uint32_t rank) {
+        const auto store = RankStore::open(reserve, rank);
+        return store && std::ranges::any_of(store->entries(), [](const RankStore::Entry& entry) {
+                 return entry.name[0] == file_key_mark;
+               });
+      });
+}
+
 FileRecords::Found FileRecords::read(std::uint32_t rank, const Matches& matches) const {
   const auto store = RankStore::open(reserve_, rank);
   ARRAYS_TRY(store);
@@ -41,8 +51,11 @@ FileRecords::Found FileRecords::read(std::uint32_t rank, const Matches& matches)
     ARRAYS_TRY(reserve_.load(entry.at, std::as_writable_bytes(std::span{&record, 1})));
     if (!matches(entry.name.data(), record)) continue;
     ARRAYS_TRY(store->get(entry, &record));
-    // Any other rank may just have been left out of the job for a time.
-    records.push_back({record, entry.carried_to != job_.step && (rank == 0 || job_.at_start)});
+    // A rank other than the first may just have been left out of the job for a time. One that has yet to
+    // look at its table has not marked it.
+    const bool is_stale = entry.carried_to == RankStore::Entry::stale;
+    const bool is_unmarked = entry.carried_to == entry.step && entry.step != job_.step;
+    records.push_back({record, job_.at_start ? is_stale || is_unmarked : is_stale && rank == 0});
   }
   return records;
 }

@@ -27,6 +27,9 @@ struct FoundRecord : FileRecord {
 /// Its upper half is a digest of the name by which the program has kept the file.
 [[nodiscard]] std::uint64_t new_file_id(std::string_view name);
 
+/// Whether any rank has kept a file.
+[[nodiscard]] bool has_file_records(Reserve& reserve);
+
 /// Each search gives the latest first.
 class FileRecords {
  public:

@@ -78,6 +78,7 @@ constinit thread_local Opening opening;
 constinit std::atomic<int (*)(pthread_mutex_t*)> plain_lock, plain_unlock;
 constinit std::atomic<int (*)(const char*, int, ...)> plain_open;
 constinit std::atomic<int (*)(int)> plain_close;
+constinit std::atomic<int (*)(int, off_t)> plain_truncate;
 
 /// How the runtime's record of a unit begins. Its lock comes later.
 struct UnitHead {
@@ -149,6 +150,12 @@ int close_file(int descriptor) {
   return plain_close.load()(descriptor);
 }
 
+int truncate_file(int descriptor, off_t length) {
+  KeptPath* const kept = KeptPath::appended_through(descriptor);
+  if (kept == nullptr) return plain_truncate.load()(descriptor, length);
+  return static_cast<int>(KeptPath::note_write(descriptor, kept->appender.truncate(length, plain_truncate)));
+}
+
 template <class Function>
 bool rebind(const LoadedObject& runtime, const char* name, auto* ours, std::atomic<Function*>& plain) {
   void* first = nullptr;
@@ -180,6 +187,7 @@ void FortranRuntime::watch() const {
     last_watched = new Watched{*this, object.base(), last_watched};
     return rebind(object, "pthread_mutex_unlock", unlock_unit, plain_unlock) &&
            rebind(object, "pthread_mutex_lock", lock_unit, plain_lock) &&
+           rebind(object, "ftruncate", truncate_file, plain_truncate) &&
            rebind(object, "close", close_file, plain_close) && rebind(object, "open", open_file, plain_open);
   });
 }

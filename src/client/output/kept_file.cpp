@@ -31,6 +31,11 @@ struct FileNote {
   std::uint64_t first_step = 0;  ///< Of the last checkpoint at that time.
   std::array<std::uint64_t, 3> restore{};
   std::uint64_t was_cut = 0;  ///< By that restore.
+
+  void begin_at(const FileEnd& end, const FileEnd& as_found) {
+    first = end;
+    was_cut = end.length != as_found.length ? 1 : 0;
+  }
 };
 
 template <class Value>
@@ -80,8 +85,21 @@ Checked<FileNote> change_note(
   return note;
 }
 
-void tell_of_cut(const std::filesystem::path& path) {
-  say(path.native(), " is cut back, and the rest is at the end of ", beside(path, ".fdsm-cut").native());
+Result<> set_tail_aside(const AppendedFile& file, const std::filesystem::path& path, std::uint64_t from,
+                        bool in_doubt) {
+  const std::filesystem::path aside = beside(path, ".fdsm-cut");
+  if (in_doubt) {
+    return file.copy_tail(from, aside).map([&] {
+      say(path.native(), " is cut back, and the rest is at the end of ", aside.native());
+    });
+  }
+  // What will be written again must not take the room that the job needs for that.
+  constexpr std::uint64_t most_bytes = 1 << 20;
+  std::error_code missing;
+  const std::uint64_t used = std::filesystem::file_size(aside, missing);
+  if ((missing ? 0 : used) + file.end().length - from <= most_bytes)
+    std::ignore = file.copy_tail(from, aside);
+  return {};
 }
 
 /// Also through a link whose target has yet to be made.
@@ -143,24 +161,33 @@ Result<std::string> KeptFile::own_gzip_header(const AppendedFile& file) const {
   return file.read(from, file.end().length - from);
 }
 
-Result<bool> KeptFile::cut(const AppendedFile& file, std::uint64_t length) const {
+Result<bool> KeptFile::cut(const AppendedFile& file, std::uint64_t length, bool in_doubt) const {
   const auto header = own_gzip_header(file);
   FDSM_TRY(header);
   const auto member = open_gzip_member(file, 0, length);
   FDSM_TRY(member);
   if (*member && (*member)->ending.empty()) {
     return fail(path_.string() +
-                " ended in the middle of compressed data at the checkpoint; move it away, and have "
+                " cannot go on from the middle of compressed data; move it away, and have "
                 "fdsm_before_checkpoint flush it with Z_FINISH");
   }
   const std::string tail = member->value_or(OpenMember{}).ending + *header;
   if (file.end().length == length && tail.empty()) return false;
   const auto writable = AppendedFile::open(path_, O_RDWR);
   FDSM_TRY(writable);
-  if (writable->end().length > length) FDSM_TRY(writable->copy_tail(length, beside(path_, ".fdsm-cut")));
+  if (writable->end().length > length) FDSM_TRY(set_tail_aside(*writable, path_, length, in_doubt));
   FDSM_TRY(writable->replace_tail(length, tail));
   kept_->first_own_byte = length + tail.size() - header->size();
   return true;
+}
+
+Result<FileEnd> KeptFile::adopt(const AppendedFile& file) const {
+  const auto header = own_gzip_header(file);
+  FDSM_TRY(header);
+  const auto changed = cut(file, file.end().length - header->size(), false);
+  FDSM_TRY(changed);
+  if (!*changed) return file.sync().map([&] { return file.end(); });
+  return AppendedFile::open(path_, O_RDONLY).map([](const AppendedFile& now) { return now.end(); });
 }
 
 Checked<void> KeptFile::begin_attempt(Attachment& self, const job::JobRecord& job) {
@@ -175,10 +202,11 @@ Checked<void> KeptFile::begin_attempt(Attachment& self, const job::JobRecord& jo
     ARRAYS_TRY(file);
     const auto fits = repeats ? or_refusal(file->has_grown_from(noted.first)) : false;
     ARRAYS_TRY(fits);
-    if (!*fits) noted.first = file->end();
+    if (!*fits)
+      return or_refusal(adopt(*file)).map([&](const FileEnd& now) { noted.begin_at(now, file->end()); });
     noted.was_cut = file->end().length > noted.first.length ? 1 : 0;
-    if (noted.was_cut == 0) return {};
-    return or_refusal(cut(*file, noted.first.length)).map([&](bool) { tell_of_cut(path_); });
+    return noted.was_cut != 0 ? or_refusal(cut(*file, noted.first.length, true)).map([](bool) {})
+                              : Checked<void>{};
   });
   ARRAYS_TRY(note);
   return note->was_cut != 0 ? or_refusal(flushing::return_to_end(*kept_)) : Checked<void>{};
@@ -194,8 +222,6 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         if (std::exchange(noted.restore, restore) == restore) return {};
         const auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
         ARRAYS_TRY(file);
-        // Also where nothing is cut, or only a restart would be refused.
-        ARRAYS_TRY(or_refusal(own_gzip_header(*file)));
         const bool is_new = noted.file_id == 0;
         const bool only_ours = noted.rank != FileNote::several && (!is_new || file->end().length == 0);
         const auto rank = static_cast<std::uint32_t>(self.place->rank);
@@ -243,10 +269,8 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
                 " is not cut back, since the checkpoint comes from another job, whose output it holds");
           }
           noted.file_id = new_file_id(name_);
-          noted.first = file->end();
           noted.first_step = job.step;
-          noted.was_cut = 0;
-          return or_refusal(file->sync());
+          return or_refusal(adopt(*file)).map([&](const FileEnd& now) { noted.begin_at(now, file->end()); });
         }
         if (is_new) {
           noted.file_id = records->front().file_id;
@@ -254,14 +278,11 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
           noted.first = end;
           noted.first_step = job.step;
         }
-        const auto changed = or_refusal(cut(*file, end.length));
-        ARRAYS_TRY(changed);
-        noted.was_cut = *changed ? 1 : 0;
-        // Nothing then shows that the bytes were written by steps that will be repeated.
         const bool in_doubt =
             !same_run || records->empty() || records->front().step != job.step || end.length == 0;
-        if (in_doubt && file->end().length > end.length) tell_of_cut(path_);
-        return {};
+        return or_refusal(cut(*file, end.length, in_doubt)).map([&](bool changed) {
+          noted.was_cut = changed ? 1 : 0;
+        });
       });
   ARRAYS_TRY(note);
   // What was written before the file's first restore or checkpoint is not written again.

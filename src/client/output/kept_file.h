@@ -32,7 +32,10 @@ class KeptFile {
   KeptFile(KeptPath& kept, std::string name);
 
   /// Leaves it so that a new writer can go on from there. Says whether that has changed it.
-  [[nodiscard]] Result<bool> cut(const AppendedFile& file, std::uint64_t length) const;
+  /// `in_doubt` means that the rest may not be of steps that will be repeated, and so must be set aside.
+  [[nodiscard]] Result<bool> cut(const AppendedFile& file, std::uint64_t length, bool in_doubt) const;
+  /// The same for one of which nothing is to go. Returns its end.
+  [[nodiscard]] Result<FileEnd> adopt(const AppendedFile& file) const;
   /// What a compressor of this process has written, and will not write again.
   [[nodiscard]] Result<std::string> own_gzip_header(const AppendedFile& file) const;
   [[nodiscard]] Result<> claim(const Attachment& self, std::uint64_t work);

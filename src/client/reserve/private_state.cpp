@@ -3,6 +3,7 @@
 #include "arrays/connected.h"
 #include "client/attachment.h"
 #include "client/mapped_range.h"
+#include "client/output/file_records.h"
 #include "client/output/flushing.h"
 #include "job/record.h"
 
@@ -99,6 +100,7 @@ int PrivateState::put_files_back(Attachment& self, std::span<KeptFile> files) {
     const auto job = read_job(self);
     ARRAYS_TRY(job);
     ARRAYS_TRY(make_room(store, files));
+    ARRAYS_TRY(store.write_table());  // The files read it from the block, with its marks.
     for (KeptFile& file : files) ARRAYS_TRY(file.put_back(self, store.reserve(), *job));
     return {};
   });
@@ -200,10 +202,15 @@ void PrivateState::note_checkpoint() {
   variables_.note_checkpoint();
 }
 
-int PrivateState::before_restore() {
+int PrivateState::before_restore(Attachment& self) {
   std::unique_lock lock{mutex_};
-  if (files_.empty()) return FDSM_OK;
   const bool has_stepped = stage_ == Stage::restored || stage_ == Stage::checkpointed;
+  if (files_.empty()) {
+    // The program's functions may make collective calls, so all ranks run them if one does.
+    if (!has_stepped || !self.place->in_job || !has_functions()) return FDSM_OK;
+    const Caller::Whole whole{*self.link, self.timeout()};
+    if (auto reserve = Reserve::open(self); !reserve || !has_file_records(*reserve)) return FDSM_OK;
+  }
   lock.unlock();
   return prepare_cut(has_stepped);
 }

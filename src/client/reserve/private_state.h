@@ -39,7 +39,7 @@ class PrivateState {
   /// After any checkpoint that has succeeded.
   void note_checkpoint();
   /// A rank must not flush old lines into a file that another has just cut.
-  [[nodiscard]] int before_restore();
+  [[nodiscard]] int before_restore(Attachment& self);
   [[nodiscard]] int put_all_back(Attachment& self, std::uint64_t step);
 
  private:
