@@ -47,7 +47,8 @@ def _tracked(is_wanted: Callable[[type], bool]) -> Iterator[Any]:
     The collector also lists tuples that are being built, which must have no second reference when they grow.
     """
     things: list[object] = []
-    fill, empty = map(things.extend, map(gc.get_objects, [None])), map(list.clear, [things])
+    fill = map(things.extend, map(gc.get_objects, [None]))
+    empty = map(operator.methodcaller("clear"), [things])
     return itertools.chain(fill, itertools.compress(things, map(is_wanted, map(type, things))), empty)
 
 
