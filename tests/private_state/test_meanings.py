@@ -1,11 +1,13 @@
 """A name's bytes keep their place and meaning, or else the call is refused."""
 
+import lzma
 import sys
 import textwrap
 import unittest
+from pathlib import Path
 
 from scripts import PREAMBLE, ScriptTest
-from user import BUILD, run
+from user import BUILD, FDSM, cluster, run
 
 
 class Python(ScriptTest):
@@ -130,6 +132,24 @@ class Names(ScriptTest):
             """,
             ranks=1,
         )
+
+
+class Released(ScriptTest):
+    def test_values_that_were_saved_with_no_form_or_build_come_back(self):
+        packed = Path(__file__).parent / "golden" / "variables.fdsm.xz"
+        (self.folder / "image.fdsm").write_bytes(lzma.decompress(packed.read_bytes()))
+        code = """
+            early, ended, late = numpy.zeros((2, 3), order="F"), numpy.zeros(2), numpy.zeros(5 + rank, int)
+            block.protect("early", early); block.protect("ended", ended)
+            step = block.restore(); block.protect("late", late)
+            assert step >= 5 and list(early.flat) == list(range(rank, 6 + rank))
+            assert all(late == 7 + rank) and not any(ended)
+            if step == 5:
+                block.checkpoint(6); die()
+            """
+        with cluster(self.folder / "c", 5):
+            run(FDSM, "load", "--dir", "c", "image.fdsm", cwd=self.folder)
+            self.job(code, "--resume")
 
 
 class Cxx(ScriptTest):

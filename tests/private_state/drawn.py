@@ -1,0 +1,151 @@
+"""A rank whose calls, timeouts, interrupts, protections and kills are drawn from a seed: drawn.py SEED TICKS
+
+The model is plain. All its state is a function of its tick, and a restore gives the tick of one checkpoint
+that is no older than the last that was confirmed. Two ticks share a step's number.
+"""
+
+import os
+import random
+import sys
+import threading
+import time
+
+import fdsm
+import numpy
+from fdsm._library import c
+
+seed, last = map(int, sys.argv[1:])
+block = fdsm.attach()
+rank, ranks = block.rank, block.ranks
+in_job = "FDSM_RANK" in os.environ
+# No restore undoes the notes. The halos stand for an MPI window.
+notes = numpy.memmap("shared", "i8", shape=(8, 4))
+halos = numpy.memmap("shared", "i8", shape=(8, 2), offset=4096)
+STARTS, CONFIRMED, OFFERED = range(3)
+notes[rank, STARTS] += 1
+attempt = int(os.environ["FDSM_ATTEMPT"]) if in_job else notes[0, STARTS]
+common, own = random.Random(f"{seed} {attempt}"), random.Random(f"{seed} {attempt} {rank}")
+TIMED_OUT = fdsm.Unknown, fdsm.Unavailable
+
+
+def model(name, tick):
+    size = {"early": 700 + rank, "resized": random.Random(f"{seed} {rank} {tick // 3}").randrange(90_000)}
+    return numpy.arange(size.get(name, 9)) * (tick + 1) + rank
+
+
+def insist(call, *arguments):
+    timeout = own.choice([None, 0.001, 0.003])
+    while True:
+        block.set_timeout(timeout)
+        try:
+            return call(*arguments)
+        except TIMED_OUT as error:
+            timeout = timeout and timeout * 1.3
+            if in_job and isinstance(error, fdsm.Unknown) and call != block.step and own.random() < 0.3:
+                be_refused(*own.choice([(block.checkpoint, 999), (block.broadcast, bytearray(3))]))
+
+
+def be_refused(call, *arguments):
+    try:
+        call(*arguments)
+    except fdsm.Invalid:
+        return
+    raise AssertionError(f"{call.__name__} was accepted while another call was open")
+
+
+def interrupt(draws):
+    for _ in range(200):
+        time.sleep(draws.random() / 20)
+        c.fdsm_interrupt(block._open.handle)
+
+
+def perhaps_die():
+    if notes[rank, STARTS] < 4 and own.random() < 1 / last / ranks:
+        os.kill(os.getpid(), 9)
+
+
+def protect(name, array):
+    variables[name] = array
+    block.protect(name, array)
+
+
+def check(tick):
+    for name, array in variables.items():
+        assert numpy.array_equal(array, model(name, tick)), f"{name} is wrong at tick {tick}"
+    assert word[0] == tick, f"the block has tick {word[0]}, and the variables {tick}"
+
+
+def restore():
+    confirmed = notes[:, CONFIRMED].max()
+    for name in variables.keys() - {"early"}:
+        block.unprotect(name)
+        del variables[name]
+    step = insist(block.restore)
+    tick = int(clock[0])
+    assert step == (tick + 1) // 2, f"step {step} came with tick {tick}"
+    assert confirmed <= tick <= notes[rank, OFFERED], f"tick {tick} came back, and {confirmed} was confirmed"
+    assert halos[rank, 1] == tick, "a put from before the checkpoint is missing"
+    protect("resized", model("resized", tick) * (tick == 0))
+    check(tick)
+    return tick
+
+
+def work(tick):
+    halos[(rank + 1) % ranks, 0] = tick
+    if tick > 4 and "lazy" not in variables:
+        protect("lazy", model("lazy", 4))
+    check(tick - 1)
+    terms = numpy.full(common.choice([1, 50_000]), tick + rank)
+    insist(block._open.call, c.fdsm_allreduce, terms.ctypes.data, terms.size, 7, 1)
+    assert all(terms[::999] == ranks * tick + sum(range(ranks))), "a sum is wrong"
+    assert halos[rank, 0] == tick, "a put from after the restore is undone"
+    perhaps_die()
+    for name, array in list(variables.items()):
+        new = model(name, tick)
+        if new.size != array.size:
+            block.unprotect(name)
+        if new.size != array.size or own.random() < 0.3:
+            protect(name, new)
+        else:
+            array[:] = new
+    word[0] = clock[0] = tick
+    insist(block.barrier)
+    time.sleep(own.choice([0, 0.01]))
+    halos[(rank + 1) % ranks, 1] = tick
+
+
+def save(tick):
+    call = common.choice([block.checkpoint, block.checkpoint_start, block.step])
+    notes[rank, OFFERED] = max(notes[rank, OFFERED], tick)
+    if not in_job and own.random() < 0.3:
+        block.set_timeout(0.002)
+        try:
+            call((tick + 1) // 2)
+        except (*TIMED_OUT, fdsm.Invalid):
+            pass
+        if tick % 2 == 1:
+            work(tick := tick + 1)
+            notes[rank, OFFERED] = max(notes[rank, OFFERED], tick)
+    insist(call, (tick + 1) // 2)
+    perhaps_die()
+    if call == block.checkpoint or (call == block.checkpoint_start and own.random() < 0.5):
+        insist(block.checkpoint_wait)
+        notes[rank, CONFIRMED] = tick
+    return tick
+
+
+word = block.map()[4096 * rank :][:8].view("i8")
+variables, clock = {}, numpy.zeros(1, "i8")
+halos[rank] = 0
+block.protect("clock", clock)
+block.protect("halos", halos[rank])
+protect("early", model("early", 0))
+threading.Thread(target=interrupt, args=[random.Random(own.random())], daemon=True).start()
+now = restore()
+while now < last:
+    work(now := now + 1)
+    if common.random() < 0.7:
+        now = save(now)
+    if common.random() < 0.25:
+        now = restore()
+os._exit(0)
