@@ -6,6 +6,29 @@ logical function lay_out_variable(x, layout, stat) result(known)
   class(*), target, intent(in) :: x(..)
   type(array_layout), intent(out) :: layout
   integer, intent(out), optional :: stat
+  abstract interface
+    logical function lay_out_unconverted(own, layout, stat)
+      import :: gfortran_class, array_layout
+      type(gfortran_class), intent(in) :: own
+      type(array_layout), intent(out) :: layout
+      integer, intent(out), optional :: stat
+    end function
+  end interface
+  procedure(lay_out_unconverted), pointer :: lay_out_own
+  type(c_funptr), volatile :: opaque
+  if (is_gfortran) then
+    opaque = c_funloc(lay_out_class)
+    call c_f_procpointer(opaque, lay_out_own)
+    known = lay_out_own(own_class(x), layout, stat)
+  else
+    known = lay_out_class(x, layout, stat)
+  end if
+end function
+
+logical function lay_out_class(x, layout, stat) result(known)
+  class(*), target, intent(in) :: x(..)
+  type(array_layout), intent(out) :: layout
+  integer, intent(out), optional :: stat
   type(gfortran_class) :: own
   integer, parameter :: wide = max(selected_char_kind('ISO_10646'), kind('a'))
   known = .true.
@@ -19,6 +42,8 @@ logical function lay_out_variable(x, layout, stat) result(known)
     end if
     ! A substring's descriptor has the length of the whole.
     own = own_class(x)
+    known = own%length >= 0
+    if (.not. known) call refuse('under -fcoarray=lib a string comes without its length; give an array of one', stat)
     layout%element_bytes = own%length
     if (.not. has_type_of(x, 'a')) layout%element_bytes = own%length * (storage_size(wide_'a') / 8)
   else if (all(layout%extents /= 0)) then
@@ -43,9 +68,22 @@ type(gfortran_class) function own_class(x) result(own)
       integer(c_size_t), value :: bytes
     end subroutine
   end interface
+  interface
+    integer(c_int) function dladdr(address, object) bind(c)
+      import
+      integer(c_intptr_t), value :: address
+      integer(c_intptr_t), intent(out) :: object(4)
+    end function
+  end interface
   procedure(copy_unconverted), pointer :: copy
+  integer(c_intptr_t) :: object(4)
   call c_f_procpointer(c_funloc(copy_head), copy)
   call copy(own, x, storage_size(own, c_size_t) / 8)
+  ! Under -fcoarray=lib a token follows the descriptor, so the address of the methods lies where the length would.
+  if (own%length == 0 .or. own%length <= own%data%element_bytes) return
+  if (dladdr(own%length, object) == 0) return
+  own%methods = own%length
+  own%length = merge(-1, 0, own%data%type == character_type .and. rank(x) == 0)  ! The true one is out of reach.
 end function
 
 type(c_ptr) function address_of(x)
@@ -55,7 +93,27 @@ end function
 
 logical function has_type_of(x, sample)
   class(*), intent(in) :: x(..), sample
-  has_type_of = same_type_as(x, sample)
+  abstract interface
+    logical function compare_unconverted(own, sample)
+      import :: gfortran_class
+      type(gfortran_class), intent(in) :: own
+      class(*), intent(in) :: sample
+    end function
+  end interface
+  procedure(compare_unconverted), pointer :: compare
+  type(c_funptr), volatile :: opaque
+  if (is_gfortran) then
+    opaque = c_funloc(class_has_type_of)
+    call c_f_procpointer(opaque, compare)
+    has_type_of = compare(own_class(x), sample)
+  else
+    has_type_of = class_has_type_of(x, sample)
+  end if
+end function
+
+logical function class_has_type_of(x, sample)
+  class(*), intent(in) :: x(..), sample
+  class_has_type_of = same_type_as(x, sample)
 end function
 
 ! FDSM_INT8 or the like. Zero for any other type.

@@ -99,6 +99,7 @@ int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {
 // It prepares for a repeat too. Only the node knows whether that goes on, and it does not if this has stored.
 int checkpoint_alone(Attachment& self, OpenCall& call) {
   int code = prepare(self, call);
+  if (code == FDSM_OK && call.has_private_state) code = self.private_state.await_keepers(self);
   if (code == FDSM_OK && call.has_private_state)
     code = self.private_state.take(self, call.purpose.argument, call.taken);
   if (code != FDSM_OK) return code;

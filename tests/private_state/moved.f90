@@ -10,6 +10,7 @@ program moved
   implicit none
   integer, parameter :: wide = selected_char_kind('ISO_10646')
   character(8, wide), target :: marks = wide_'abcdefgh'
+  character(3), target :: words(1) = 'sea'
   type(fdsm_block) :: dsm
   integer(8) :: step
   integer :: stat, faults = 0
@@ -20,12 +21,16 @@ program moved
   call dsm%attach()
   call dsm%protect('u', u)
   call dsm%protect('grid', grid)
-  call dsm%protect('marks', marks)
+  call dsm%protect('words', words)
+  call dsm%protect('marks', marks, stat=stat)
+  call expect((stat /= 0) .eqv. (command_argument_count() > 0), 'a string is refused only under -fcoarray=lib')
   call dsm%restore(step)
   call dsm%checkpoint(1_8)
   marks = wide_''
+  words = ''
   call dsm%restore(step)
-  call expect(marks == wide_'abcdefgh', 'all of a wide string comes back')
+  call expect(words(1) == 'sea', 'an array of strings comes back')
+  call expect(stat /= 0 .or. marks == wide_'abcdefgh', 'all of a wide string comes back')
 
   u = cshift(w, 1)
   call dsm%checkpoint(2_8, stat=stat)

@@ -6,6 +6,7 @@ import textwrap
 import unittest
 from pathlib import Path
 
+from known_issue import known_issue
 from scripts import PREAMBLE, ScriptTest
 from user import BUILD, FDSM, cluster, run
 
@@ -44,6 +45,17 @@ class Python(ScriptTest):
             """,
             ranks=1,
         )
+
+    def test_buffers_that_are_swapped_behind_the_librarys_back(self):
+        code = """
+            u, v = numpy.zeros(9), numpy.ones(9)
+            block.protect("u", u); block.restore()
+            u, v = v, u; block.checkpoint(1)
+            block.protect("u", u); block.restore(); print("restored", u[0])
+            """
+        output = self.job(code, ranks=1)
+        with known_issue("swapped-buffers"):
+            self.assertIn("restored 1", output)
 
 
 class Names(ScriptTest):
@@ -89,6 +101,13 @@ class Names(ScriptTest):
             ranks=1,
         )
 
+    def test_a_run_that_has_ended_at_the_very_end_of_a_phase(self):
+        start = "block.restore(); block.protect('u', u := numpy.zeros(9)); "
+        self.job(start + "u += 1; block.checkpoint(1); block.unprotect('u')", ranks=1)
+        output = self.job(start + "print('begins with', u[0])", "--resume", ranks=1)
+        with known_issue("phases-share-a-name"):
+            self.assertIn("begins with 0", output)
+
     def test_a_variable_that_is_made_anew_in_each_step_is_no_phase(self):
         self.job(
             """
@@ -98,6 +117,20 @@ class Names(ScriptTest):
                 block.unprotect("v"); block.protect("v", v := v + 2)
                 block.checkpoint(step); block.restore()
             assert all(u == 6) and all(v == 6)
+            """,
+            ranks=1,
+        )
+
+    def test_nor_is_a_resized_one_whose_size_happens_to_stay(self):
+        self.job(
+            """
+            step = block.restore(); block.protect("u", u := numpy.zeros(9 if step else 8))
+            for step in range(step + 1, 7):
+                block.unprotect("u"); block.protect("u", u := numpy.resize(u, 9) + 1); u += 1
+                block.checkpoint(step)
+                if step == 3:
+                    die()
+            assert all(u == 12)
             """,
             ranks=1,
         )
@@ -160,6 +193,9 @@ class Cxx(ScriptTest):
 class Fortran(ScriptTest):
     def test_moved_allocatables_and_wide_strings(self):
         run(*self.command(1), BUILD / "bin" / "test-moved-fortran")
+
+    def test_the_same_when_it_is_built_for_coarrays(self):
+        run(*self.command(1), BUILD / "bin" / "test-moved-coarray", "coarrays")
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ import sys
 import textwrap
 import unittest
 
+from known_issue import known_issue
 from scripts import PREAMBLE, ScriptTest
 from user import FDSM, attempt, run, socket_of
 
@@ -128,6 +129,22 @@ class InAJob(ScriptTest):
             """
         )
 
+    def test_a_worker_that_is_killed_in_a_sum_ends_the_attempt(self):
+        self.job(
+            """
+            block.restore()
+            if rank == 0 and first_time("attempt"):
+                if (worker := os.fork()) == 0:
+                    block = fdsm.attach(); append("calls", ""); block.allreduce(1000)
+                await_file("calls"); time.sleep(0.5); block.counter("saves")
+                os.kill(worker, 9); time.sleep(20)
+            if rank == 0:
+                append("killed", "")
+            await_file("killed")
+            assert block.allreduce(1) == 2
+            """
+        )
+
     def test_a_restore_that_is_repeated_is_the_same_one(self):
         self.job(
             """
@@ -165,7 +182,7 @@ class Alone(ScriptTest):
         self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.folder / "c")
         run(FDSM, "cluster", "up", "-n", 5, "--size", size, "--lease", lease, "--dir", self.folder / "c")
         environment = {**os.environ, "FDSM_SOCKET": str(socket_of(self.folder / "c"))}
-        run(sys.executable, "-c", PREAMBLE + textwrap.dedent(code), env=environment, cwd=self.folder)
+        return run(sys.executable, "-c", PREAMBLE + textwrap.dedent(code), env=environment, cwd=self.folder)
 
     def test_a_repeated_checkpoint_has_the_variables_of_the_repeat(self):
         self.alone(
@@ -197,6 +214,35 @@ class Alone(ScriptTest):
             stalled(block.protect, "large", bytearray(9 << 20))
             """
         )
+
+    def test_a_checkpoint_with_a_variable_times_out(self):
+        output = self.alone(
+            """
+            import subprocess, threading
+            def take(step):
+                try:
+                    block.checkpoint(step)
+                except (fdsm.Unknown, fdsm.Unavailable):
+                    pass
+            def returns_within(seconds, step):
+                tell = lambda number: [signal_node(number, f"c/node-{node}") for node in (2, 3, 4)]
+                block.set_timeout(0.2); tell(signal.SIGSTOP)
+                (call := threading.Thread(target=take, args=[step])).start(); call.join(seconds)
+                returned = not call.is_alive()
+                tell(signal.SIGCONT); call.join(); block.set_timeout(None)
+                return returned
+            block.protect("u", u := numpy.ones(9))
+            assert returns_within(15, 1)
+            block.checkpoint(1); block.protect("large", bytearray(1 << 20))
+            assert returns_within(15, 2)
+            block.checkpoint(2); u += 1
+            reader = "import fdsm; fdsm.attach('c/node-2/socket').read(14 << 20, 2 << 20)"
+            subprocess.run([sys.executable, "-c", reader], check=True)
+            print("copy times out:", all(returns_within(1, 3) for _ in range(5)))
+            """
+        )
+        with known_issue("copy-ignores-timeout"):
+            self.assertIn("copy times out: True", output)
 
     def test_a_refused_checkpoint_has_not_replaced_the_last_one(self):
         self.alone(

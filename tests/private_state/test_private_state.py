@@ -275,6 +275,21 @@ class Room(ScriptTest):
             ranks=1,
         )
 
+    def test_room_that_one_rank_has_freed_serves_another(self):
+        self.job(
+            """
+            block.restore()
+            for step in range(1, 7):
+                block.unprotect("u")
+                block.protect("u", u := numpy.full(1_400_000 if rank == step % 3 else 30_000, step, "u1"))
+                block.checkpoint(step)
+            u[:] = 0
+            assert block.restore() == 6 and (u == 6).all()
+            """,
+            ranks=3,
+            size="4M",
+        )
+
     def test_a_program_with_offsets_of_its_own_keeps_its_bytes(self):
         self.job(
             """

@@ -7,5 +7,7 @@
 - **Fix:** A name that was protected after the restore, changed, saved and ended is refused if it comes again with the same size and other bytes. So a
   run with no failure shows the mistake. Comparing first values at the restart was rejected: many programs set them only at step 0. A job that is
   stopped at that very checkpoint, before any run has passed it, still cannot be told.
+  At first this also refused a particle array that is resized in each step, whenever as many came as left. An independent tester found that. So a name
+  that has had another size, or a protection that no checkpoint saw, is refused only if it begins with the same first values again.
 - **Test:** `Names.test_a_phase_cannot_take_the_name_of_one_that_was_saved_at_its_end`.
 - **Cost:** Such a program needs a name for each phase.

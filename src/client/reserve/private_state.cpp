@@ -167,6 +167,20 @@ int PrivateState::before_checkpoint(bool& any) {
   return FDSM_OK;
 }
 
+int PrivateState::await_keepers(Attachment& self) {
+  const std::lock_guard lock{mutex_};
+  const Caller::Whole whole{*self.link, self.timeout()};
+  std::set<std::string> without_room = variables_.names();
+  for (const KeptFile& file : files_) without_room.emplace(file.wish().name);
+  const auto ready = Reserve::open(self).and_then([&](Reserve reserve) -> Checked<void> {
+    const auto store = RankStore::open(reserve, static_cast<std::uint32_t>(self.place->rank));
+    ARRAYS_TRY(store);
+    for (const RankStore::Entry& entry : store->entries()) without_room.erase(entry.name.data());
+    return without_room.empty() ? Checked<void>{} : reserve.touch();
+  });
+  return ready ? FDSM_OK : arrays::report(ready.error());
+}
+
 int PrivateState::take(Attachment& self, std::uint64_t step, Taken& taken) {
   const std::lock_guard lock{mutex_};
   if (!takes_any()) return FDSM_OK;

@@ -31,6 +31,8 @@ class PrivateState {
   [[nodiscard]] int pass(std::optional<std::uint64_t> step);
   /// Tells whether take() may have anything to do.
   [[nodiscard]] int before_checkpoint(bool& any);
+  /// If take() needs room, which it cannot give up half way: waits under the timeout until that can be had.
+  [[nodiscard]] int await_keepers(Attachment& self);
   enum class Taken : std::uint8_t { nothing, files, variables };
   /// Copies it into the block, once the process's output has been flushed for a checkpoint.
   [[nodiscard]] int take(Attachment& self, std::uint64_t step, Taken& taken);

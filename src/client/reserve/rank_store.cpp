@@ -77,6 +77,22 @@ void RankStore::add_free_room(std::uint64_t at, std::uint64_t bytes) {
   entries_.push_back({.at = at, .bytes = bytes});
 }
 
+Checked<void> RankStore::give_back_room(std::uint64_t wished) {
+  constexpr std::uint64_t least = 32 * page_size;
+  for (const Entry& room : std::vector{entries_}) {
+    if (!is_free_room(room) || room.bytes < std::max(least, 2 * wished)) continue;
+    const std::uint64_t first = arrays::whole_pages(room.at);
+    const std::uint64_t end = (room.at + room.bytes) / page_size * page_size;
+    const auto given = reserve_->give_back(first, end - first);
+    ARRAYS_TRY(given);
+    if (!*given) break;
+    std::erase_if(entries_, [&](const Entry& entry) { return is_free_room(entry) && entry.at == room.at; });
+    if (first > room.at) add_free_room(room.at, first - room.at);
+    if (end < room.at + room.bytes) add_free_room(end, room.at + room.bytes - end);
+  }
+  return {};
+}
+
 Checked<void> RankStore::make_room(std::span<const Wish> wishes) {
   std::vector<Wish> left;
   std::uint64_t needed = 0;
@@ -114,10 +130,9 @@ Checked<void> RankStore::put(std::string_view name, const void* from, std::uint6
       });
 }
 
-void RankStore::describe(std::string_view name, bool of_later_phase, std::uint16_t build,
-                         std::uint32_t form) {
+void RankStore::describe(std::string_view name, Turn turn, std::uint16_t build, std::uint32_t form) {
   Entry& entry = entries_.at(index_of(name));
-  entry.of_later_phase = of_later_phase ? 1 : 0;
+  entry.turn = turn;
   entry.build = build;
   entry.form = form;
 }

@@ -10,6 +10,12 @@ namespace fdsm {
 /// Lives no longer than its Reserve. Only the rank itself changes it, and then calls write_table().
 class RankStore {
  public:
+  /// Which protection of its name a value is of.
+  enum class Turn : std::uint8_t {
+    first,    ///< Or one that has not changed it.
+    later,    ///< Perhaps that of another phase of the program.
+    renewed,  ///< One of many: the name has had other sizes, or protections that no checkpoint saw.
+  };
   /// The stored form. One with no name is free room, which holds zeros.
   struct Entry {
     static constexpr std::uint64_t stale = UINT64_MAX;
@@ -20,8 +26,7 @@ class RankStore {
     std::uint64_t checksum = 0;
     std::uint8_t has_value = 0;
     // These three are of a variable's value, and zero if unknown.
-    std::uint8_t of_later_phase =
-        0;                    ///< An earlier protection had its name, and it has changed since it began.
+    Turn turn = Turn::first;
     std::uint16_t build = 0;  ///< A digest of the program.
     std::uint32_t form = 0;   ///< One of its type, shape and order.
     std::uint64_t step = 0;   ///< At which it was put.
@@ -45,9 +50,11 @@ class RankStore {
 
   /// For those that have none of that size, which lose their values.
   [[nodiscard]] arrays::Checked<void> make_room(std::span<const Wish> wishes);
+  /// Lets other ranks have the large stretches of free room that are far more than is `wished`.
+  [[nodiscard]] arrays::Checked<void> give_back_room(std::uint64_t wished);
   /// After make_room().
   [[nodiscard]] arrays::Checked<void> put(std::string_view name, const void* from, std::uint64_t step);
-  void describe(std::string_view name, bool of_later_phase, std::uint16_t build, std::uint32_t form);
+  void describe(std::string_view name, Turn turn, std::uint16_t build, std::uint32_t form);
   [[nodiscard]] arrays::Checked<void> drop(std::string_view name);
   /// Drops the value and keeps the name, which then has no room.
   [[nodiscard]] arrays::Checked<void> retire(std::string_view name);

@@ -3,6 +3,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <bit>
+
 #include "client/arrays/creation.h"
 #include "client/attachment.h"
 #include "record/record.h"
@@ -18,9 +20,16 @@ constexpr std::uint64_t format = 0x3174'6365'746f'7270;  // "protect1"
 constexpr std::uint64_t mark = 0;
 constexpr std::uint64_t allocated = 8;
 constexpr std::uint64_t rank_count = 16;
-constexpr std::uint64_t table_count = 24;  ///< The program may have stored to those beyond, unnoticed.
-constexpr std::uint64_t tables = 32;       ///< The page of each rank's, in 32 bits.
+constexpr std::uint64_t lists = 24;
+constexpr std::uint64_t tables = 32;  ///< The page of each rank's, in 32 bits.
 constexpr std::uint64_t bytes = arrays::whole_pages(tables + job::most_ranks * sizeof(std::uint32_t));
+
+struct Lists {
+  std::uint32_t table_count = 0;  ///< The program may have stored to those beyond, unnoticed.
+  std::uint32_t page_of_spares = 0;
+};
+
+Lists as_lists(std::uint64_t word) { return std::bit_cast<Lists>(word); }
 }  // namespace root
 
 Checked<void> succeeded(int code) {
@@ -146,8 +155,93 @@ Checked<void> Reserve::found_root() {
   return {};
 }
 
+template <class Value>
+Checked<bool> Reserve::exchange(std::uint64_t at, Value before, Value after) {
+  const auto expected = std::bit_cast<std::uint64_t>(before);
+  std::uint64_t found = 0;
+  ARRAYS_TRY(each_stretch(at, sizeof found, [&](std::uint64_t offset, std::uint64_t, std::size_t) {
+    return succeeded(fdsm_compare_swap(self_, offset, expected, std::bit_cast<std::uint64_t>(after), &found));
+  }));
+  return found == expected;
+}
+
+Checked<Reserve::Spares> Reserve::read_spares() {
+  const auto lists = word(root::lists).map(root::as_lists);
+  ARRAYS_TRY(lists);
+  if (lists->page_of_spares == 0) return Spares{};
+  Spares spares{std::uint64_t{lists->page_of_spares} * page_size,
+                std::vector<Spare>(page_size / sizeof(Spare))};
+  ARRAYS_TRY(load(spares.at, std::as_writable_bytes(std::span{spares.list})));
+  return spares;
+}
+
+Checked<void> Reserve::found_spares() {
+  for (Checked<std::uint64_t> at = 0;;) {
+    const auto lists = word(root::lists).map(root::as_lists);
+    ARRAYS_TRY(lists);
+    if (lists->page_of_spares != 0) return {};
+    if (*at == 0) at = allocate_new(page_size);
+    const auto found = at.and_then([&](std::uint64_t page) { return checksum(page, page_size); });
+    ARRAYS_TRY(found);
+    if (*found != 0) return overwritten();
+    const root::Lists founded{lists->table_count, static_cast<std::uint32_t>(*at / page_size)};
+    ARRAYS_TRY(exchange(root::lists, *lists, founded));
+  }
+}
+
+Checked<bool> Reserve::give_back(std::uint64_t at, std::uint64_t bytes) {
+  const Spare given{static_cast<std::uint32_t>(at / page_size),
+                    static_cast<std::uint32_t>(bytes / page_size)};
+  const auto adjoins = [&](Spare other) {
+    return other.pages != 0 &&
+           (other.first + other.pages == given.first || given.first + given.pages == other.first);
+  };
+  ARRAYS_TRY(found_spares());
+  for (;;) {
+    const auto spares = read_spares();
+    ARRAYS_TRY(spares);
+    auto place = std::ranges::find_if(spares->list, adjoins);
+    if (place == spares->list.end()) place = std::ranges::find(spares->list, 0U, &Spare::pages);
+    if (place == spares->list.end()) return false;
+    const Spare joined{adjoins(*place) ? std::min(place->first, given.first) : given.first,
+                       place->pages + given.pages};
+    const auto index = static_cast<std::size_t>(place - spares->list.begin());
+    if (auto done = exchange(spares->at + index * sizeof(Spare), *place, joined); !done || *done) return done;
+  }
+}
+
+Checked<std::uint64_t> Reserve::take_spare(std::uint64_t bytes, std::uint64_t most) {
+  const auto pages = static_cast<std::uint32_t>(bytes / page_size);
+  const auto fits = [&](Spare spare) { return spare.pages >= pages && spare.pages <= most / page_size; };
+  for (;;) {
+    const auto spares = read_spares();
+    ARRAYS_TRY(spares);
+    const auto spare = std::ranges::find_if(spares->list, fits);
+    if (spare == spares->list.end()) return 0;
+    const auto index = static_cast<std::size_t>(spare - spares->list.begin());
+    const auto taken =
+        exchange(spares->at + index * sizeof(Spare), *spare, {spare->first + pages, spare->pages - pages});
+    ARRAYS_TRY(taken);
+    if (*taken) return std::uint64_t{spare->first} * page_size;
+  }
+}
+
+// A large spare is split only as a last resort, since a variable of its size may come next.
 Checked<std::uint64_t> Reserve::allocate(std::uint64_t bytes) {
   if (!has_root_) ARRAYS_TRY(found_root());
+  if (auto spare = take_spare(bytes, 2 * bytes); spare != 0U) return spare;
+  auto at = allocate_new(bytes);
+  if (at) return at;
+  auto spare = take_spare(bytes, UINT64_MAX);
+  return spare != 0U ? spare : at;
+}
+
+Checked<void> Reserve::touch() {
+  if (!has_root_) ARRAYS_TRY(found_root());
+  return allocate_new(0).map([](std::uint64_t) {});
+}
+
+Checked<std::uint64_t> Reserve::allocate_new(std::uint64_t bytes) {
   const std::uint64_t counter = pieces_[0].offset + root::allocated;
   std::uint64_t before = 0;
   ARRAYS_TRY(succeeded(fdsm_fetch_add(self_, counter, bytes, &before)));
@@ -170,21 +264,23 @@ Checked<std::uint64_t> Reserve::table_of(std::uint32_t rank) {
 }
 
 Checked<void> Reserve::set_table(std::uint32_t rank, std::uint64_t at) {
-  const auto count = word(root::table_count);
-  ARRAYS_TRY(count);
-  if (const auto ranks = static_cast<std::uint64_t>(self_->place->ranks); *count < ranks)
-    ARRAYS_TRY(
-        succeeded(fdsm_compare_swap(self_, pieces_[0].offset + root::table_count, *count, ranks, nullptr)));
+  for (const auto ranks = static_cast<std::uint32_t>(self_->place->ranks);;) {
+    const auto lists = word(root::lists).map(root::as_lists);
+    ARRAYS_TRY(lists);
+    if (lists->table_count >= ranks) break;
+    const root::Lists raised{ranks, lists->page_of_spares};
+    ARRAYS_TRY(exchange(root::lists, *lists, raised));
+  }
   const auto page = static_cast<std::uint32_t>(at / page_size);
   return succeeded(
       fdsm_write(self_, pieces_[0].offset + root::tables + rank * sizeof page, &page, sizeof page));
 }
 
 Checked<std::vector<std::uint32_t>> Reserve::all_ranks() {
-  const auto count = has_root_ ? word(root::table_count) : 0;
-  ARRAYS_TRY(count);
-  if (*count > job::most_ranks) return overwritten();
-  std::vector<std::uint32_t> pages(*count);
+  const auto lists = has_root_ ? word(root::lists).map(root::as_lists) : root::Lists{};
+  ARRAYS_TRY(lists);
+  if (lists->table_count > job::most_ranks) return overwritten();
+  std::vector<std::uint32_t> pages(lists->table_count);
   if (has_root_) ARRAYS_TRY(load(root::tables, std::as_writable_bytes(std::span{pages})));
   std::vector<std::uint32_t> ranks;
   for (std::uint32_t rank = 0; rank < pages.size(); ++rank) {

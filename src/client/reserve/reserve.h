@@ -18,8 +18,12 @@ class Reserve {
  public:
   [[nodiscard]] static arrays::Checked<Reserve> open(Attachment& self);
 
-  /// The address of whole pages that nobody has had yet.
+  /// The address of whole pages of zeros.
   [[nodiscard]] arrays::Checked<std::uint64_t> allocate(std::uint64_t bytes);
+  /// Waits for all that an allocation does, and may be given up.
+  [[nodiscard]] arrays::Checked<void> touch();
+  /// Offers such pages to all ranks. False if the list of those is full.
+  [[nodiscard]] arrays::Checked<bool> give_back(std::uint64_t at, std::uint64_t bytes);
   /// The address of a rank's table, or zero.
   [[nodiscard]] arrays::Checked<std::uint64_t> table_of(std::uint32_t rank);
   [[nodiscard]] arrays::Checked<void> set_table(std::uint32_t rank, std::uint64_t at);
@@ -42,11 +46,29 @@ class Reserve {
   [[nodiscard]] std::uint64_t bytes() const;
 
  private:
+  /// Pages that a rank has given back. Ranks change one by an atomic, and it is unused if it has none.
+  struct Spare {
+    std::uint32_t first = 0;
+    std::uint32_t pages = 0;
+  };
+  struct Spares {
+    std::uint64_t at = 0;  ///< Of the page that lists them.
+    std::vector<Spare> list;
+  };
+
   explicit Reserve(Attachment& self);
 
   [[nodiscard]] arrays::Checked<void> read_directory();
   [[nodiscard]] arrays::Checked<void> grow_to(std::uint64_t wanted);
   [[nodiscard]] arrays::Checked<arrays::Array> next_piece(std::uint64_t missing) const;
+  [[nodiscard]] arrays::Checked<std::uint64_t> allocate_new(std::uint64_t bytes);
+  /// Zero unless a spare has that many, and no more than `most`.
+  [[nodiscard]] arrays::Checked<std::uint64_t> take_spare(std::uint64_t bytes, std::uint64_t most);
+  [[nodiscard]] arrays::Checked<Spares> read_spares();
+  [[nodiscard]] arrays::Checked<void> found_spares();
+  /// False if the eight bytes there are no longer `before`.
+  template <class Value>
+  [[nodiscard]] arrays::Checked<bool> exchange(std::uint64_t at, Value before, Value after);
   [[nodiscard]] arrays::Checked<void> found_root();
   [[nodiscard]] arrays::Checked<std::uint64_t> word(std::uint64_t at);
   /// Calls `visit(offset in the block, bytes before, bytes)` for the part in each piece, or in each page.

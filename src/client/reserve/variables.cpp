@@ -9,6 +9,7 @@ namespace fdsm {
 namespace {
 
 using arrays::Checked;
+using Turn = RankStore::Turn;
 
 constexpr const char* advice_if_stale =
     "; to begin it anew, end its protection after fdsm_restore and only then protect it, "
@@ -82,22 +83,21 @@ Checked<void> Variables::check_none_renamed() const {
 }
 
 Checked<void> Variables::check_phase(const std::string& name, const Variable& variable) const {
-  const auto differs = [&](const Ended& ended) {
-    return ended.bytes == variable.memory.size() && ended.digest != variable.first_digest;
+  // A name that is there from the start, or is often renewed, serves no phases unless it begins in the same
+  // way.
+  const bool may_serve_phases = !early_names_.contains(name) && !renewed_names_.contains(name);
+  const auto is_next_phase = [&](const std::map<std::string, Ended>& ended) {
+    const auto last = ended.find(name);
+    return last != ended.end() && last->second.bytes == variable.memory.size() &&
+           last->second.digest != variable.first_digest &&
+           (may_serve_phases || last->second.first_digest == variable.first_digest);
   };
-  if (finished_.contains(name) && differs(finished_.at(name))) {
-    return arrays::refuse(
-        "variable '" + name +
-        "' is protected anew with other values, and a restart could give it those "
-        "that the checkpoint has of its last protection; give each phase a name of its own");
-  }
-  if (has_gone_on_ || !passed_over_.contains(name) || !differs(passed_over_.at(name))) return {};
-  const Ended& value = passed_over_.at(name);
-  // One that is there from the start serves no phase, unless it begins in the same way again.
-  if (early_names_.contains(name) && value.first_digest != variable.first_digest) return {};
-  return arrays::refuse("variable '" + name +
-                        "' is protected anew with no step since the restore, and the checkpoint's "
-                        "value may belong to either protection; give each phase a name of its own");
+  if (!is_next_phase(finished_) && (has_gone_on_ || !is_next_phase(passed_over_))) return {};
+  return arrays::refuse(
+      "variable '" + name +
+      "' is protected anew with other values, and a restart could not tell whose "
+      "the checkpoint's are; give each phase a name of its own, or if it is one variable, end its "
+      "protection only when its size changes");
 }
 
 void Variables::add_early(const std::string& name, const Given& given) {
@@ -126,6 +126,10 @@ Checked<void> Variables::add_late(RankStore& store, std::uint64_t step, const st
   ARRAYS_TRY(put_back(store, step, {{name, variable}}));
   if (store.value_of(name) == nullptr && !variable.follows_another && restored_step_ != 0)
     note_missing(store, name);
+  const RankStore::Entry* saved = store.value_of(name);
+  if (first_sizes_.try_emplace(name, given.memory.size()).first->second != given.memory.size() ||
+      (saved != nullptr && saved->turn == Turn::renewed))
+    renewed_names_.insert(name);
   unclaimed_.erase(name);
   variables_.emplace(name, std::move(variable));
   return {};
@@ -161,8 +165,9 @@ Checked<void> Variables::end(RankStore& store, const std::string& name) {
   const RankStore::Entry* saved = store.value_of(name);
   finished_.erase(name);
   if (!ended) passed_over_.erase(name);
+  if (ended && saved == nullptr) renewed_names_.insert(name);
   if (!ended || saved == nullptr || ended.mapped().watch->freed() ||
-      (has_gone_on_ ? early_names_.contains(name) : saved->of_later_phase == 0))
+      (has_gone_on_ ? early_names_.contains(name) : saved->turn == Turn::first))
     return drop(store, name);
   std::vector<std::byte> bytes(saved->bytes);
   ARRAYS_TRY(store.get(*saved, bytes.data()));
@@ -196,6 +201,9 @@ Checked<void> Variables::make_room(RankStore& store, const Named& variables) {
                             "start over with --fresh");
     }
   }
+  std::uint64_t wished = 0;
+  for (const RankStore::Wish& wish : wishes) wished += wish.bytes;
+  ARRAYS_TRY(store.give_back_room(wished));
   return store.make_room(wishes);
 }
 
@@ -212,11 +220,12 @@ Checked<void> Variables::take(RankStore& store, std::uint64_t step) {
   ARRAYS_TRY(store.write_table().and_then([&] { return store.reserve().fix_rank_count(); }));
   for (const auto& [name, variable] : variables_) {
     const RankStore::Entry* saved = store.value_of(name);
-    const bool of_later_phase =
-        (saved != nullptr && saved->of_later_phase != 0) ||
-        (variable.follows_another && digest_of(variable.memory) != variable.first_digest);
+    Turn turn = renewed_names_.contains(name) ? Turn::renewed : saved != nullptr ? saved->turn : Turn::first;
+    if (turn == Turn::first && variable.follows_another &&
+        digest_of(variable.memory) != variable.first_digest)
+      turn = Turn::later;
     ARRAYS_TRY(store.put(name, variable.memory.data(), step));
-    store.describe(name, of_later_phase, build_, digest_of_form(variable.form));
+    store.describe(name, turn, build_, digest_of_form(variable.form));
   }
   return {};
 }

@@ -82,6 +82,8 @@ class Variables {
   std::set<std::string> early_names_;
   /// Whose protection has been ended, so that it is no news if they have no value.
   std::set<std::string> ended_names_;
+  std::map<std::string, std::size_t> first_sizes_;
+  std::set<std::string> renewed_names_;  ///< See RankStore::Turn.
   /// Of variables that no checkpoint has yet, in case a restore comes before one.
   std::map<std::string, std::vector<std::byte>> first_values_;
   /// Put back and ended with no step, though a later phase may have saved them.

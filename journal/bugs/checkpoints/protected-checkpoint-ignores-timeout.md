@@ -1,0 +1,9 @@
+# A checkpoint with a protected variable ignored its timeout
+
+- **Found by:** an independent tester of checkpoints and timeouts.
+- **How it showed:** Outside a job, with three keepers paused, a call with a timeout of 0.3 s had not returned in 8 s.
+- **Cause:** Copying began by reading the directory, with no limit.
+- **Fix:** That read is now made under the timeout first. The fix is partial: a fault cannot time out, and nor can taking room. So a stall that the
+  read does not show still holds the call.
+- **Test:** `Alone.test_a_checkpoint_with_a_variable_times_out`, which marks the rest as a known issue.
+- **Cost:** One more read of the directory.
