@@ -54,11 +54,17 @@ Answer ask_node(Attachment& self, call::Checkpoint made) {
   return answer;
 }
 
+Answer answer_node(Attachment& self, const call::Checkpoint& made) {
+  // Only then would the node hold back the process's stores after a timeout.
+  const auto whole = Caller::Whole::sure_to_be_heard(*self.link);
+  return ask_node(self, made);
+}
+
 /// Does what the node asks for, until the checkpoint has ended or the time is up.
 int see_out(Attachment& self, OpenCall& call, Answer answer) {
   call::Checkpoint made{call.purpose};
   while (answer.outcome == Outcome::ok && answer.value != 0) {
-    call.begun = true;
+    call.begun = call.all_have_come = true;
     if (answer.value == call::Checkpoint::take_copies) {
       note_result(call, self.private_state.take(self, call.purpose.argument, call.taken));
     } else {
@@ -66,9 +72,7 @@ int see_out(Attachment& self, OpenCall& call, Answer answer) {
       ++made.checks;
     }
     made.copies = copies_of(call);
-    // Only then would the node hold back the process's stores after a timeout.
-    const auto whole = Caller::Whole::sure_to_be_heard(*self.link);
-    answer = ask_node(self, made);
+    answer = answer_node(self, made);
   }
   return answer.outcome == Outcome::invalid && call.failure ? fail(Outcome::invalid, call.failure->cause)
                                                             : raw(answer.outcome);
@@ -87,13 +91,22 @@ int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {
     if (prepared != FDSM_OK && occasion == Occasion::call) return prepared;
     note_result(call, prepared);
   }
+  if (const auto before = std::exchange(call.digest_at_timeout, {});
+      before && self.private_state.digest().value_or(*before) != before) {
+    note_result(call, fail(Outcome::invalid,
+                           "no checkpoint was taken: a protected variable has changed since this call timed "
+                           "out; repeat such a call at once"));
+  }
   if (call.failure) occasion = Occasion::step_unprepared;
   vouching::vouch(vouching::Occasion::checkpoint);
-  return as_one_call(&self, [&](Attachment&) {
-    return see_out(
-        self, call,
-        ask_node(self, {.purpose = call.purpose, .occasion = occasion, .copies = copies_of(call)}));
+  const int code = as_one_call(&self, [&](Attachment&) {
+    const call::Checkpoint made{.purpose = call.purpose, .occasion = occasion, .copies = copies_of(call)};
+    return see_out(self, call, call.all_have_come ? answer_node(self, made) : ask_node(self, made));
   });
+  const bool stays_open = code == FDSM_UNKNOWN || (code == FDSM_UNAVAILABLE && call.begun);
+  if (stays_open && call.has_private_state && !call.all_have_come)
+    call.digest_at_timeout = self.private_state.digest();
+  return code;
 }
 
 // It prepares for a repeat too. Only the node knows whether that goes on, and it does not if this has stored.

@@ -18,6 +18,8 @@ struct OpenCall {
   // Of a checkpoint or a restore.
   bool has_private_state = false;
   PrivateState::Taken taken = PrivateState::Taken::nothing;
+  bool all_have_come = false;
+  std::optional<std::uint64_t> digest_at_timeout;  ///< Of the variables, if they had yet to be copied.
   std::optional<std::uint64_t> restored_step;
   /// This process's own part has failed. It says so once it has seen the call out.
   std::optional<arrays::Refusal> failure;

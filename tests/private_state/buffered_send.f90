@@ -1,4 +1,4 @@
-! Rank 0 comes to its step while its message is still on the way.
+! Rank 0 comes to its step while its message is still on the way. Then messages into the block are pending at checkpoints.
 program buffered_send
   use mpi_f08
   use fdsm
@@ -7,6 +7,10 @@ program buffered_send
   real(8), save :: strip(n) = 0, room(8 * n)
   type(fdsm_block) :: dsm
   integer(8) :: step
+  integer, target :: count = 0
+  real(8), pointer, asynchronous :: fields(:, :)
+  type(MPI_Request) :: both(2)
+  real(8), save, asynchronous :: sent(4 * n) = 1
   call MPI_Init()
   call MPI_Buffer_attach(room, 8 * size(room))
   call dsm%attach()
@@ -15,6 +19,14 @@ program buffered_send
     if (dsm%rank == 0) call MPI_Bsend(strip, n, MPI_DOUBLE_PRECISION, 1, 0, MPI_COMM_WORLD)
     if (dsm%rank == 1) call MPI_Recv(strip, n, MPI_DOUBLE_PRECISION, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE)
     call dsm%step(step)
+  end do
+  call dsm%protect('count', count)
+  call dsm%array('fields', fields, [4 * n, 2])
+  do step = 4, 20
+    call MPI_Irecv(fields(1, dsm%rank + 1), 4 * n, MPI_DOUBLE_PRECISION, 1 - dsm%rank, 0, MPI_COMM_WORLD, both(1))
+    call MPI_Isend(sent, 4 * n, MPI_DOUBLE_PRECISION, 1 - dsm%rank, 0, MPI_COMM_WORLD, both(2))
+    call dsm%checkpoint(step)
+    call MPI_Waitall(2, both, MPI_STATUSES_IGNORE)
   end do
   call dsm%detach()
   call MPI_Finalize()

@@ -126,7 +126,12 @@ def save(tick):
         if tick % 2 == 1:
             work(tick := tick + 1)
             notes[rank, OFFERED] = max(notes[rank, OFFERED], tick)
-    insist(call, (tick + 1) // 2)
+    try:
+        insist(call, (tick + 1) // 2)
+    except fdsm.Invalid as error:
+        # A put has landed between some rank's timeout and its repeat.
+        assert in_job and ("has changed" in str(error) or "another rank could not copy" in str(error)), error
+        return tick
     perhaps_die()
     if call == block.checkpoint or (call == block.checkpoint_start and own.random() < 0.5):
         insist(block.checkpoint_wait)
@@ -134,7 +139,7 @@ def save(tick):
     return tick
 
 
-word = block.map()[4096 * rank :][:8].view("i8")
+word = block.map().view("i8").reshape(-1, 512)[rank]
 variables, clock = {}, numpy.zeros(1, "i8")
 halos[rank] = 0
 block.protect("clock", clock)

@@ -135,6 +135,18 @@ class Names(ScriptTest):
             ranks=1,
         )
 
+    def test_nor_is_state_that_is_packed_for_each_checkpoint(self):
+        self.job(
+            """
+            for step in 1, 3:
+                block.unprotect("packed"); block.restore(); block.protect("packed", bytearray(1))
+                block.checkpoint(step)
+                block.unprotect("packed"); block.protect("packed", bytearray([step]))
+                block.checkpoint(step + 1)
+            """,
+            ranks=1,
+        )
+
     def test_a_renamed_variable_does_not_start_over(self):
         for code in (
             "block.protect('sum', a); a += 1; block.checkpoint(1)",

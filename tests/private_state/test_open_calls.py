@@ -26,9 +26,9 @@ class Neighbours(ScriptTest):
             block.restore()
             for step, take in enumerate((block.checkpoint, block.checkpoint_start), 1):
                 if rank == 0:
-                    time_out(take, step); append(f"came-{step}", "")
+                    append(f"came-{step}", "")
                 else:
-                    await_file(f"came-{step}"); halo[0] = step
+                    await_file(f"came-{step}"); time.sleep(0.3); halo[0] = step
                 take(step)
                 assert block.restore() == step and halo[0] == step
                 block.barrier()
@@ -65,6 +65,18 @@ class InAJob(ScriptTest):
                 append("late", "")
             await_file("late"); block.checkpoint_start(1); block.checkpoint_wait()
             assert len(prepared) == 1
+            """
+        )
+
+    def test_a_variable_that_changes_before_the_repeat_refuses_the_checkpoint(self):
+        self.job(
+            """
+            block.protect("u", u := numpy.ones(9)); block.restore()
+            if rank == 0:
+                time_out(block.checkpoint, 1); u += 1; append("late", "")
+            await_file("late")
+            assert ("another rank" if rank else "has changed") in refusal(block.checkpoint, 1)
+            block.checkpoint(2)
             """
         )
 

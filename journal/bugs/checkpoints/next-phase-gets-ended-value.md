@@ -9,5 +9,6 @@
   stopped at that very checkpoint, before any run has passed it, still cannot be told.
   At first this also refused a particle array that is resized in each step, whenever as many came as left. An independent tester found that. So a name
   that has had another size, or a protection that no checkpoint saw, is refused only if it begins with the same first values again.
+  Nor does a value count as changed if it was only put back, which had refused state that is packed anew for each checkpoint.
 - **Test:** `Names.test_a_phase_cannot_take_the_name_of_one_that_was_saved_at_its_end`.
 - **Cost:** Such a program needs a name for each phase.

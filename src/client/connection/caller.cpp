@@ -312,7 +312,8 @@ void Caller::wait_for_answer(Slot& slot, Kind kind) {
   const auto go_to_sleep = [&] {
     const bool for_ranks = kind == Kind::collective ||
                            (kind == Kind::inquiry && slot.request.variety == raw(Purpose::Kind::step));
-    if (const auto errand = for_ranks ? errand_in_waits.load() : nullptr) {
+    // In a checkpoint's later calls its stores could be held back, until this very thread has answered.
+    if (const auto errand = for_ranks && !must_be_heard_ ? errand_in_waits.load() : nullptr) {
       Duration pause = first_errand;
       while (!sleep(slot, std::min(deadline_, boot_time() + pause), true) && errand() && can_spare({}))
         pause = between_errands;

@@ -181,6 +181,11 @@ int PrivateState::await_keepers(Attachment& self) {
   return ready ? FDSM_OK : arrays::report(ready.error());
 }
 
+std::optional<std::uint64_t> PrivateState::digest() {
+  const std::unique_lock lock{mutex_, std::try_to_lock};
+  return lock ? std::optional{variables_.digest()} : std::nullopt;
+}
+
 int PrivateState::take(Attachment& self, std::uint64_t step, Taken& taken) {
   const std::lock_guard lock{mutex_};
   if (!takes_any()) return FDSM_OK;

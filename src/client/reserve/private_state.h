@@ -33,6 +33,8 @@ class PrivateState {
   [[nodiscard]] int before_checkpoint(bool& any);
   /// If take() needs room, which it cannot give up half way: waits under the timeout until that can be had.
   [[nodiscard]] int await_keepers(Attachment& self);
+  /// Of the variables' bytes. None while another thread is at them, since that may be waiting to store.
+  [[nodiscard]] std::optional<std::uint64_t> digest();
   enum class Taken : std::uint8_t { nothing, files, variables };
   /// Copies it into the block, once the process's output has been flushed for a checkpoint.
   [[nodiscard]] int take(Attachment& self, std::uint64_t step, Taken& taken);

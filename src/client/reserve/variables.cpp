@@ -55,6 +55,13 @@ std::set<std::string> Variables::names() const {
   return names;
 }
 
+std::uint64_t Variables::digest() const {
+  std::uint64_t all = 0;
+  for (const auto& [name, variable] : variables_)
+    all = 31 * all + (variable.watch->freed() ? 0 : digest_of(variable.memory));
+  return all;
+}
+
 Checked<void> Variables::check_own(const std::string& name, const Attachment& handle) const {
   if (!has(name) || variables_.at(name).handle == &handle) return {};
   return arrays::refuse("variable '" + name +
@@ -127,6 +134,7 @@ Checked<void> Variables::add_late(RankStore& store, std::uint64_t step, const st
   if (store.value_of(name) == nullptr && !variable.follows_another && restored_step_ != 0)
     note_missing(store, name);
   const RankStore::Entry* saved = store.value_of(name);
+  if (saved != nullptr) variable.digest_put_back = digest_of(given.memory);
   if (first_sizes_.try_emplace(name, given.memory.size()).first->second != given.memory.size() ||
       (saved != nullptr && saved->turn == Turn::renewed))
     renewed_names_.insert(name);
@@ -174,7 +182,8 @@ Checked<void> Variables::end(RankStore& store, const std::string& name) {
   if (!std::ranges::equal(bytes, ended.mapped().memory)) return drop(store, name);
   const Ended value{bytes.size(), digest_of(bytes), ended.mapped().first_digest};
   if (!has_gone_on_) return passed_over_[name] = value, Checked<void>{};
-  if (value.digest != value.first_digest) finished_[name] = value;
+  if (value.digest != value.first_digest && value.digest != ended.mapped().digest_put_back)
+    finished_[name] = value;
   return drop(store, name);
 }
 

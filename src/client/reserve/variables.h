@@ -24,6 +24,7 @@ class Variables {
   [[nodiscard]] bool empty() const { return variables_.empty(); }
   [[nodiscard]] bool has(const std::string& name) const { return variables_.contains(name); }
   [[nodiscard]] std::set<std::string> names() const;
+  [[nodiscard]] std::uint64_t digest() const;
   /// Refuses a name that another handle protects.
   [[nodiscard]] arrays::Checked<void> check_own(const std::string& name, const Attachment& handle) const;
   [[nodiscard]] arrays::Checked<void> check_none_freed() const;
@@ -57,7 +58,8 @@ class Variables {
 
     std::shared_ptr<FreeWatch> watch;
     std::uint64_t first_digest = 0;  ///< Of its bytes before anything was put back.
-    bool follows_another = false;    ///< Under the same name.
+    std::uint64_t digest_put_back = 0;
+    bool follows_another = false;  ///< Under the same name.
   };
   using Named = std::map<std::string, Variable>;
   /// A value that the last checkpoint has as it was when its protection ended. The next protection of that
