@@ -30,6 +30,7 @@ class Run(JobTest):
         for options, words in [
             (["--durability", "tape"], "choose disk or memory"),
             (["--tune", "prefetch"], "NAME=VALUE"),
+            (["--tune", "hold=1000h"], "a tenth of the lease"),
             (["--lease", "1ms"], "lease"),
             (["--hosts", "missing.txt"], "missing.txt"),
         ]:

@@ -44,6 +44,10 @@ Result<ClusterConfig> with_options(ClusterConfig config, const SiteOptions& opti
     const std::size_t equals = setting.find('=');
     if (equals == std::string::npos) return fail(fmt::format("--tune takes NAME=VALUE, not \"{}\"", setting));
     FDSM_TRY(set_tuning(config.tuning, setting.substr(0, equals), setting.substr(equals + 1)));
+    if (setting.starts_with("hold=") && config.tuning.hold > config.lease / 10)
+      return fail(fmt::format(
+          "--tune hold may be {} at most, a tenth of the lease, since all others wait that long for the page",
+          format_duration(config.lease / 10)));
   }
   return config;
 }
