@@ -61,3 +61,11 @@ Side by side on four cores each, 65,000 took 36.9 s unprotected and 33.9 s prote
 | Processor time of each of five nodes, which counts only where ranks have every core | 0.7 | 2.1% |
 
 So a run of under 12 s cannot be within 3%.
+
+## A seeded test
+
+The simulator runs none of the library, so `tests/private_state/drawn.py` draws calls, timeouts, interrupts, moves, resizes, puts and kills for real ranks, and compares each restore with a plain model.
+Six bugs were planted in the library by hand: no meeting after a restore, copies taken on arrival, a repeated restore that starts again, a lone repeat that copies nothing, a sum that forgets its pieces, and a move that is ignored.
+The two default seeds caught five. For the lone repeat, timeouts and restores outside a job were then made more frequent, and they catch that too. In the real library it has found nothing.
+
+Since then a restore does hold a meeting, but only where some rank has private state: see [variables-miss-neighbours-put.md](bugs/checkpoints/variables-miss-neighbours-put.md).

@@ -40,7 +40,7 @@ def insist(call, *arguments):
         try:
             return call(*arguments)
         except TIMED_OUT as error:
-            timeout = timeout and timeout * 1.3
+            timeout = timeout and min(timeout * 1.3, 10)
             if in_job and isinstance(error, fdsm.Unknown) and call != block.step and own.random() < 0.3:
                 be_refused(*own.choice([(block.checkpoint, 999), (block.broadcast, bytearray(3))]))
 
@@ -117,7 +117,7 @@ def work(tick):
 def save(tick):
     call = common.choice([block.checkpoint, block.checkpoint_start, block.step])
     notes[rank, OFFERED] = max(notes[rank, OFFERED], tick)
-    if not in_job and own.random() < 0.3:
+    if not in_job and own.random() < 0.8:
         block.set_timeout(0.002)
         try:
             call((tick + 1) // 2)
@@ -151,6 +151,6 @@ while now < last:
     work(now := now + 1)
     if common.random() < 0.7:
         now = save(now)
-    if common.random() < 0.25:
+    if common.random() < (0.25 if in_job or notes[rank, CONFIRMED] != now else 0.8):
         now = restore()
 os._exit(0)

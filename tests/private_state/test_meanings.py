@@ -162,6 +162,14 @@ class Names(ScriptTest):
             (self.folder / "model.py").write_text(PREAMBLE + start + textwrap.dedent(code))
             run(*self.command(1, "--resume"), sys.executable, self.folder / "model.py")
 
+    def test_a_rename_that_is_not_in_the_programs_own_file(self):
+        start = "block.restore(); block.protect(%r, u := numpy.zeros(9)); "
+        self.job(start % "sum" + "u += 1; block.checkpoint(1)", ranks=1)
+        ending = "\ntry:\n block.checkpoint(2)\nexcept fdsm.Invalid:\n print('refused')"
+        output = self.job(start % "total" + ending, "--resume", ranks=1)
+        with known_issue("rename-in-a-library"):
+            self.assertIn("refused", output)
+
     def test_what_only_a_worker_has_registered_refuses_the_ranks_checkpoint(self):
         self.job(
             """

@@ -74,7 +74,8 @@ void rebind(const LoadedObject& object, std::string_view name, Function* from, F
 }
 
 void step_in_front_of_free() {
-  [[maybe_unused]] static const bool found = any_loaded_object(find_allocator);
+  [[maybe_unused]] static const bool found =
+      any_loaded_object([](const LoadedObject& object) { return find_allocator(object); });
   static constinit std::atomic<int> objects_seen{0};
   if (allocator.realloc == nullptr || allocator.usable_size == nullptr) return;
   if (const int loaded = objects_ever_loaded(); objects_seen.exchange(loaded) == loaded) return;
