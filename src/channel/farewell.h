@@ -35,8 +35,10 @@ struct Farewell {
   std::atomic<bool> left;       ///< On purpose but with no status, as by `exec`.
   std::atomic<bool> dismissed;  ///< It has seen that the signal which ends it came from its own rank.
   struct Victim {
-    int pid;     ///< Negated for a group.
-    int signal;  ///< Zero if the victim ignores it.
+    int pid;  ///< Negated for a group.
+    std::int16_t signal;
+    bool is_ignored;
+    bool is_news;  ///< It is handled, and asks for no end. So it excuses only a death by that very signal.
   };
   /// The last that it has told to end. The node takes them out.
   std::array<std::atomic<Victim>, 256> victims;

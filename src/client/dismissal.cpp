@@ -16,7 +16,7 @@ constinit Next<int(pid_t, int)> next_kill{"kill"};
 // Before any other initializer can step in front of it.
 [[gnu::constructor(101)]] void find_kill() { look_up_early(next_kill); }
 
-/// Nothing unless the signal is meant to end it.
+/// Nothing unless the signal may end it.
 std::optional<Farewell::Victim> as_victim(pid_t victim, int signal) {
   using thread_timers::bit;
   constexpr auto harmless = bit(SIGCHLD) | bit(SIGCONT) | bit(SIGSTOP) | bit(SIGTSTP) | bit(SIGTTIN) |
@@ -26,10 +26,11 @@ std::optional<Farewell::Victim> as_victim(pid_t victim, int signal) {
   const int before = errno;
   const SignalActions actions = victim > 0 ? signal_actions_of(victim) : SignalActions{};
   errno = before;
-  if ((bit(signal) & (harmless | actions.ignored | actions.caught) & ~requests_to_end) != 0)
-    return std::nullopt;
-  return Farewell::Victim{victim == 0 ? -::getpgrp() : victim,
-                          (bit(signal) & actions.ignored) != 0 ? 0 : signal};
+  if ((bit(signal) & (harmless | actions.ignored) & ~requests_to_end) != 0) return std::nullopt;
+  return Farewell::Victim{.pid = victim == 0 ? -::getpgrp() : victim,
+                          .signal = static_cast<std::int16_t>(signal),
+                          .is_ignored = (bit(signal) & actions.ignored) != 0,
+                          .is_news = (bit(signal) & actions.caught & ~requests_to_end) != 0};
 }
 
 void on_ending_signal(int signal, siginfo_t* info, void* /*context*/) {

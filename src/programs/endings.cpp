@@ -110,16 +110,17 @@ void Endings::note_dismissals(std::uint32_t rank) {
   for (const auto& [id, killer] : watched_) {
     if (killer.rank != rank || killer.farewell->victim_count == 0) continue;
     for (auto& slot : killer.farewell->victims) {
-      const auto [pid, signal] = slot.exchange({});
+      const auto [pid, signal, is_ignored, is_news] = slot.exchange({});
       if (pid == 0) continue;
       // A driver that only looks on may be passing on a signal that it got.
       for (auto& [other, one] : watched_) {
         const bool meant = other != id && one.rank == rank &&
                            (one.farewell->pid == pid || one.group == -pid) &&
                            (killer.has_worked || Farewell::serves_parent(one.role));
-        one.dismissed |= meant;
-        one.was_reached |= meant && signal != 0;
-        one.was_sent_kill |= meant && signal == SIGKILL;
+        if (!meant || signal <= 0 || signal >= NSIG) continue;
+        one.was_sent.set(signal);
+        one.dismissed |= !is_news;
+        one.was_reached |= !is_news && !is_ignored;
       }
     }
   }
@@ -157,12 +158,16 @@ void Endings::on_death(ProcessId id) {
   const Role role = dead.role;
   Rank& rank = ranks_.at(number);
   note_dismissals(number);
-  // A signal that it has outlived does not excuse what struck it afterwards, while its rank was at work.
-  if (const std::optional<Exit> seen = dead.process.exit(); (seen ? is_struck(*seen) : !dead.was_reached) &&
-                                                            !dead.was_sent_kill && !dead.outlasts_work &&
-                                                            !rank.has_exited)
+  // A signal that it has outlived does not excuse a failure or what struck it afterwards, while its rank was
+  // at work.
+  const int status = dead.farewell->exited ? dead.farewell->status.load() : 0;
+  const bool has_failed =
+      status != 0 && !(status > 128 && status - 128 < NSIG && dead.was_sent[status - 128]);
+  if (const std::optional<Exit> seen = dead.process.exit();
+      (has_failed || (seen ? is_struck(*seen) : !dead.was_reached)) && !dead.was_sent[SIGKILL] &&
+      !dead.outlasts_work && !rank.has_exited)
     dead.dismissed = false;
-  dead.dismissed |= dead.farewell->dismissed;
+  dead.dismissed |= dead.farewell->dismissed || dead.was_sent[dead.process.exit().value_or(Exit{}).signal];
   const bool left_behind =
       Farewell::serves_parent(role) && (rank.has_exited || (dead.had_principal && !has_principal(number)));
   std::optional<BadEnd>& first = left_behind ? rank.left_behind : dead.has_worked ? rank.bad_end : rank.doubt;

@@ -1,6 +1,7 @@
 // Watches the processes of this node's ranks until they have gone, also after they have detached.
 #pragma once
 
+#include <bitset>
 #include <map>
 
 #include "engine/engine.h"
@@ -40,12 +41,12 @@ class Endings {
     Farewell::Role role{};
     bool is_launchers_child = false;  ///< Then the launcher judges its status.
     bool has_worked = false;
-    bool had_principal = false;  ///< Its rank did, when it attached.
-    int group = 0;               ///< When it began to work.
-    bool dismissed = false;      ///< Another process of its rank has ended it on purpose.
-    bool was_reached = false;    ///< By such a signal that it does not ignore.
-    bool was_sent_kill = false;  ///< It may outlive any other signal.
-    bool outlasts_work = false;  ///< It ran when one that had worked ended well.
+    bool had_principal = false;    ///< Its rank did, when it attached.
+    int group = 0;                 ///< When it began to work.
+    bool dismissed = false;        ///< Another process of its rank has ended it on purpose.
+    bool was_reached = false;      ///< By such a signal that it does not ignore.
+    std::bitset<NSIG> was_sent{};  ///< By its rank.
+    bool outlasts_work = false;    ///< It ran when one that had worked ended well.
   };
   struct Rank {
     ProcessHandle launchers_child;

@@ -20,6 +20,8 @@ if __name__ == "__main__":
 
 
 class Workers(Wrapped):
+    kernel_tells = True
+
     def test_they_may_exit_with_0_or_call_exec_and_their_parent_may_end_them(self):
         strike = "in_worker(lambda: os._exit(0)); in_worker(lambda: os.execlp('true', 'true'))\n"
         strike += "in_worker(lambda: ctypes.CDLL(None).execlp(b'test', b'test', b'x', None))\n"
@@ -83,6 +85,16 @@ class Workers(Wrapped):
         strike += "  kill(child, how); os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)"
         self.assert_ends(self.job('exec "$@"', strike), 0, "0 restarts")
 
+    def test_also_through_a_pidfd_or_with_a_signal_that_they_pass_on_to_themselves(self):
+        strike = "by_pidfd = lambda pid, how: signal.pidfd_send_signal(os.pidfd_open(pid), how)\n"
+        strike += "signal.signal(1, lambda *_: (signal.signal(1, signal.SIG_DFL), signal.raise_signal(1)))\n"
+        strike += f"for kill, how in [(by_pidfd, 15), (os.kill, 1)][:{1 + self.kernel_tells}]:\n"
+        strike += "  cells[3] = 0\n"
+        strike += "  if (child := os.fork()) == 0: cells[3] = 1; [time.sleep(0.01) for _ in range(60000)]\n"
+        strike += "  while not cells[3]: time.sleep(0.01)\n"
+        strike += "  kill(child, how); os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)"
+        self.assert_ends(self.job('exec "$@"', strike, ranks=1), 0, "0 restarts")
+
     def test_a_child_that_makes_the_collective_calls_is_no_worker(self):
         # An orphan closes the pipe before it has gone, and a wrapper that ended then would leave it running.
         for wrapper, parent, strike, status in (
@@ -125,6 +137,10 @@ class Workers(Wrapped):
             strike += "cells[4] = 1; os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)"
             self.assert_restarts(self.job('exec "$@"', strike, ranks=1), 1)
 
+    def test_nor_its_failure(self):
+        strike = self.outlives(2, False).replace("signal.raise_signal(signal.SIGKILL)", "os._exit(3)")
+        self.assert_ends(self.job('exec "$@"', strike + "cells[4] = 1; os.wait()", ranks=1), 3, "status 3")
+
     def test_but_it_may_then_be_killed_or_left_behind(self):
         for end in "os.kill(child, 9); os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)", "":
             for spawned in False, True:
@@ -133,5 +149,7 @@ class Workers(Wrapped):
 
 
 class OnAnOlderKernel(Workers):
+    kernel_tells = False
+
     def command(self, *arguments):
         return [BUILD / "bin" / "test-silent-kernel", *super().command(*arguments)]

@@ -25,6 +25,8 @@ So every sound way to go had to leave word:
 
 **Not covered.** Before Linux 6.15, a worker that handles its parent's SIGTERM, works on and is then killed passes for dismissed.
 
+**What a tester of the fix found.** A parent's `sigqueue` or `pidfd_send_signal`, and a SIGHUP that the worker raised again, were no dismissals. They are now. And a signal that a worker had outlived excused its later failure. A `kill` or `pkill` command still counts as from outside: it has mostly gone before the worker can look, and then is just like an operator's.
+
 **Test.** `launch.workers`, and `launch.workers_old_kernel`, in which the kernel never tells how a process ended.
 
 **Cost.** A change of contract: a parent can no longer forgive a worker that has changed the block and failed. Before Linux 6.15, a wrapped program that detaches and exits by a raw call may count as killed.
