@@ -62,6 +62,9 @@ int main(void) {
     CHECK(omp_test_nest_lock(lock) == 2);
     omp_unset_nest_lock(lock);
     omp_unset_nest_lock(lock);
+    CHECK(!fdsm_checkpoint(dsm, 1));
+    omp_set_nest_lock(lock);
+    CHECK(!fdsm_restore(dsm, NULL));
 #pragma omp task if (0)
     CHECK(omp_test_nest_lock(lock) == 1);
   }

@@ -6,7 +6,7 @@
 
 **Cause.** glibc keeps signal 33 out of `sigfillset` and `pthread_sigmask`, but passes other masks on as they are.
 
-**Fix.** The library takes the signal out in `sigaction`, `sigsuspend`, `ppoll`, `pselect`, `epoll_pwait`, `setcontext` and `swapcontext`. As it maps the block, it does so for the handlers that are there already.
+**Fix.** The library takes the signal out in `sigaction`, `sigsuspend`, `ppoll` and its fortified twin, `pselect`, both `epoll_pwait`s, `setcontext` and `swapcontext`. As it maps the block, it does so for the handlers that are there already.
 
 **Test.** `Threads/OddThreads.*/handler_mask` and `wait_mask`.
 

@@ -8,6 +8,8 @@
 
 **Fix.** While a process uses such a lock, one of the runtime's own stands in front of it, and decides whether this is nesting (`interpose/task_locks`).
 
+**What a tester of the fix found.** The runtime's lock stayed held after a restore had freed the one in the block. Each restore now begins new ones.
+
 **Test.** `client_block_objects`.
 
 **Cost.** A lookup in a map for each call on a nestable lock in the block.

@@ -16,11 +16,15 @@ constinit Next<int(const sigset_t*)> next_sigsuspend{"sigsuspend"};
 constinit Next<int(pollfd*, nfds_t, const timespec*, const sigset_t*)> next_ppoll{"ppoll"};
 constinit Next<int(int, fd_set*, fd_set*, fd_set*, const timespec*, const sigset_t*)> next_pselect{"pselect"};
 constinit Next<int(int, epoll_event*, int, int, const sigset_t*)> next_epoll_pwait{"epoll_pwait"};
+constinit Next<int(int, epoll_event*, int, const timespec*, const sigset_t*)> next_epoll_pwait2{
+    "epoll_pwait2"};
+constinit Next<int(pollfd*, nfds_t, const timespec*, const sigset_t*, std::size_t)> next_checked_ppoll{
+    "__ppoll_chk"};
 constinit Next<int(const ucontext_t*)> next_setcontext{"setcontext"};
 constinit Next<int(ucontext_t*, const ucontext_t*)> next_swapcontext{"swapcontext"};
 [[maybe_unused]] const bool found_masks_early =
     look_up_early(next_sigaction, next_sigsuspend, next_ppoll, next_pselect, next_epoll_pwait,
-                  next_setcontext, next_swapcontext);
+                  next_setcontext, next_swapcontext, next_epoll_pwait2, next_checked_ppoll);
 
 /// True if it had to change the mask. sigdelset refuses this signal.
 bool admit_parking(sigset_t& mask) {
@@ -75,6 +79,16 @@ int pselect(int count, fd_set* in, fd_set* out, fd_set* odd, const timespec* lim
 
 int epoll_pwait(int poller, epoll_event* events, int most, int limit, const sigset_t* mask) {
   return with_mask(next_epoll_pwait, mask, poller, events, most, limit);
+}
+
+int epoll_pwait2(int poller, epoll_event* events, int most, const timespec* limit, const sigset_t* mask) {
+  return with_mask(next_epoll_pwait2, mask, poller, events, most, limit);
+}
+
+// NOLINTNEXTLINE(*-reserved-identifier,*-identifier-naming,cert-dcl*)
+int __ppoll_chk(pollfd* files, nfds_t count, const timespec* limit, const sigset_t* mask, std::size_t bytes) {
+  return bytes / sizeof *files < count ? next_checked_ppoll(files, count, limit, mask, bytes)
+                                       : ppoll(files, count, limit, mask);
 }
 
 int setcontext(const ucontext_t* next) noexcept { return next_setcontext(admitting(next)); }

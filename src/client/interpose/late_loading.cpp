@@ -27,31 +27,19 @@ using Address = ElfW(Addr);
 
 // The 64-bit twins share their addresses.
 // The calls that change mappings are left out, since dlsym would then find them: see interposed_memory.cpp.
-constexpr std::array interposed{"pthread_create", "_Fork",
-                                "thrd_create",    "clone",
-                                "timer_create",   "mq_notify",
-                                "getaddrinfo_a",  "aio_read",
-                                "aio_write",      "aio_fsync",
-                                "lio_listio",     "syscall",
-                                "sigaction",      "sigsuspend",
-                                "ppoll",          "pselect",
-                                "epoll_pwait",    "setcontext",
-                                "swapcontext",    "mlock",
-                                "mprotect",       "pkey_mprotect",
-                                "read",           "write",
-                                "pread",          "pwrite",
-                                "readv",          "writev",
-                                "preadv",         "pwritev",
-                                "preadv2",        "pwritev2",
-                                "recv",           "send",
-                                "fread",          "fwrite",
-                                "fread_unlocked", "fwrite_unlocked",
-                                "fclose",         "recvfrom",
-                                "sendto",         "recvmsg",
-                                "sendmsg",        "__read_chk",
-                                "__pread_chk",    "__pread64_chk",
-                                "__recv_chk",     "__recvfrom_chk",
-                                "__fread_chk",    "__fread_unlocked_chk"};
+constexpr std::array interposed{"pthread_create", "_Fork",          "thrd_create",    "clone",
+                                "timer_create",   "mq_notify",      "getaddrinfo_a",  "aio_read",
+                                "aio_write",      "aio_fsync",      "lio_listio",     "syscall",
+                                "sigaction",      "sigsuspend",     "ppoll",          "pselect",
+                                "epoll_pwait",    "epoll_pwait2",   "__ppoll_chk",    "setcontext",
+                                "swapcontext",    "mlock",          "mprotect",       "pkey_mprotect",
+                                "read",           "write",          "pread",          "pwrite",
+                                "readv",          "writev",         "preadv",         "pwritev",
+                                "preadv2",        "pwritev2",       "recv",           "send",
+                                "fread",          "fwrite",         "fread_unlocked", "fwrite_unlocked",
+                                "fclose",         "recvfrom",       "sendto",         "recvmsg",
+                                "sendmsg",        "__read_chk",     "__pread_chk",    "__pread64_chk",
+                                "__recv_chk",     "__recvfrom_chk", "__fread_chk",    "__fread_unlocked_chk"};
 
 /// What the loader has allowed in the page of `address`. Zero if no object has it.
 int protection_at(Address address) {

@@ -34,15 +34,15 @@ std::uint64_t this_thread() {
   return name;
 }
 
-/// A name of 24 bits. An archive may have brought the block from a cluster that counts its own restores.
+}  // namespace
+
+// An archive may have brought the block from a cluster that counts its own restores.
 std::uint32_t last_restore() {
   const Mapping* const mapping = Mapping::current();
   if (mapping == nullptr) return 0;
   const NodeLink& link = mapping->link();
   return (link.cluster_name().id + link.channel().arrangement.load().restores) % 0xffffff + 1;
 }
-
-}  // namespace
 
 std::uint32_t Visitors::enter() {
   for (Count seen = count_;;) {
@@ -213,6 +213,10 @@ void NestableLock::unlock() {
   Waiter::wake(this);
 }
 
+// The rounds of an earlier barrier in this place must not pass for later ones of this.
+Barrier::Barrier(unsigned parties)
+    : round_(Round{.number = static_cast<std::uint16_t>(random_name())}), parties_(parties) {}
+
 Barrier::Round Barrier::arrive() {
   for (Round seen = round_;;) {
     Round next = seen;
@@ -238,8 +242,8 @@ bool Barrier::await_end(Round joined) {
         seen.restore != joined.restore || seen.drops != joined.drops || last_restore() != joined.restore;
     return dropped || seen.number != joined.number;
   });
-  // Its round may have ended just before a restore. That can only lower the number.
-  return !dropped || static_cast<std::int16_t>(seen.number - joined.number) > 0;
+  // Its round may have ended just before a restore.
+  return !dropped || static_cast<std::uint16_t>(seen.number - joined.number) == 1;
 }
 
 int Barrier::wait() {

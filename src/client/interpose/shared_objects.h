@@ -9,6 +9,9 @@
 
 namespace fdsm::shared {
 
+/// A name of 24 bits.
+[[nodiscard]] std::uint32_t last_restore();
+
 /// Counts the threads that are inside a call on an object. A restore brings back counts of threads that have
 /// gone, and loses those of threads that remain. So a count holds only until the next restore.
 class Visitors {
@@ -103,7 +106,7 @@ class NestableLock {
 
 class Barrier {
  public:
-  explicit Barrier(unsigned parties) : parties_(parties) {}
+  explicit Barrier(unsigned parties);
   int wait();
   /// Waits until the last round has left.
   int destroy();

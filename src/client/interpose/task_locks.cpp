@@ -11,18 +11,22 @@ namespace {
 /// The runtimes' own locks, for as long as some task holds or wants the one behind.
 class Fronts {
  public:
-  /// Counts so many more uses.
-  void* of(const TaskLocks& runtime, const void* lock, std::size_t uses) {
+  /// A restore puts the lock behind back, so it gets a new front.
+  using Key = std::tuple<OpenMpCall*, const void*, std::uint32_t>;
+
+  void* begin_use(const TaskLocks& runtime, const Key& key) {
     const std::lock_guard guard{mutex_};
-    const auto [entry, is_new] = fronts_.try_emplace({runtime.set, lock});
+    const auto [entry, is_new] = fronts_.try_emplace(key);
     if (is_new) runtime.init(&entry->second.room, 0);
-    entry->second.uses += uses;
+    ++entry->second.uses;
     return &entry->second.room;
   }
 
-  void end_use(const TaskLocks& runtime, const void* lock) {
+  void end_use(const TaskLocks& runtime, const Key& key, bool is_set) {
     const std::lock_guard guard{mutex_};
-    const auto entry = fronts_.find({runtime.set, lock});
+    const auto entry = fronts_.find(key);
+    if (entry == fronts_.end()) return;
+    if (is_set) runtime.unset(&entry->second.room, 0);
     if (--entry->second.uses != 0) return;
     runtime.destroy(&entry->second.room, 0);
     fronts_.erase(entry);
@@ -35,7 +39,7 @@ class Fronts {
   };
 
   std::mutex mutex_;
-  std::map<std::pair<OpenMpCall*, const void*>, Front> fronts_;
+  std::map<Key, Front> fronts_;
 };
 
 // Never destroyed, since threads may use locks while the process exits.
@@ -49,24 +53,21 @@ Fronts& fronts() {
 }  // namespace
 
 void TaskLocks::lock(shared::NestableLock& lock) const {
-  set(fronts().of(*this, &lock, 1), 0);
+  set(fronts().begin_use(*this, {set, &lock, shared::last_restore()}), 0);
   lock.lock();
 }
 
 int TaskLocks::try_lock(shared::NestableLock& lock) const {
-  void* const front = fronts().of(*this, &lock, 1);
-  if (test(front, 0) != 0) {
-    if (const int depth = lock.try_lock()) return depth;
-    unset(front, 0);
-  }
-  fronts().end_use(*this, &lock);
-  return 0;
+  const Fronts::Key key{set, &lock, shared::last_restore()};
+  const bool is_set = test(fronts().begin_use(*this, key), 0) != 0;
+  const int depth = is_set ? lock.try_lock() : 0;
+  if (depth == 0) fronts().end_use(*this, key, is_set);
+  return depth;
 }
 
 void TaskLocks::unlock(shared::NestableLock& lock) const {
   lock.unlock();
-  unset(fronts().of(*this, &lock, 0), 0);
-  fronts().end_use(*this, &lock);
+  fronts().end_use(*this, {set, &lock, shared::last_restore()}, true);
 }
 
 }  // namespace fdsm
