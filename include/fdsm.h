@@ -39,6 +39,9 @@ enum {
 int fdsm_attach(const char* socket, fdsm_t** out);
 /* Saves the family's stores, unmaps the block and frees the handle. */
 int fdsm_detach(fdsm_t* dsm);
+/* The same for a destructor. It prints a failure that may have lost something, and the process then exits
+ * with 1 in place of 0. */
+void fdsm_drop(fdsm_t* dsm);
 /* The block's size in bytes. A new block reads as zeros. */
 uint64_t fdsm_size(const fdsm_t* dsm);
 /* 0 .. ranks-1. A process outside a job is rank 0 of 1. */
@@ -67,12 +70,16 @@ int fdsm_read(fdsm_t* dsm, uint64_t offset, void* to, size_t bytes);
 int fdsm_write(fdsm_t* dsm, uint64_t offset, const void* from, size_t bytes);
 int fdsm_fetch_add(fdsm_t* dsm, uint64_t offset, uint64_t delta, uint64_t* before);
 int fdsm_compare_swap(fdsm_t* dsm, uint64_t offset, uint64_t expected, uint64_t desired, uint64_t* before);
-/* Sleeps until that word is at least `value`. Plain stores wake it too. */
+/* Sleeps until that word is at least `value`. Plain stores wake it too. In the view of a plain FDSM_INT64
+ * array, the first is signed too. */
 int fdsm_wait_at_least(fdsm_t* dsm, uint64_t offset, uint64_t value);
+int fdsm_wait_at_least_signed(fdsm_t* dsm, uint64_t offset, int64_t value);
 
 /* Fair locks, named by any id and held by a process. They take no room in the block. Unlock saves first. */
 int fdsm_lock(fdsm_t* dsm, uint32_t id);
 int fdsm_unlock(fdsm_t* dsm, uint32_t id);
+/* Unlocks after a section that was left half done. The next holder gets FDSM_HOLDER_DIED. */
+int fdsm_abandon(fdsm_t* dsm, uint32_t id);
 
 /* Collective calls: every rank of the job makes the same ones in the same order, from one thread. Ranks that
  * differ in the call, or in its step, count, type, op or root, end the job. After a timeout, make the same

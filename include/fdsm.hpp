@@ -400,7 +400,7 @@ class Block {
   }
 
   struct Detach {
-    void operator()(fdsm_t* dsm) const noexcept { fdsm_detach(dsm); }
+    void operator()(fdsm_t* dsm) const noexcept { fdsm_drop(dsm); }
     std::forward_list<std::function<void()>> functions;  ///< They must outlive the handle.
   };
   std::unique_ptr<fdsm_t, Detach> dsm_;
@@ -409,7 +409,8 @@ class Block {
 /// One of the block's locks, for std::lock_guard and std::unique_lock. Valid until its Block is gone.
 ///
 /// If the last holder died inside, lock() calls `repair` with the lock held. If there is none, or it throws,
-/// the exception leaves the lock held, so that nobody takes the half-changed data for whole.
+/// the exception leaves the lock held, so that nobody takes the half-changed data for whole. An exception
+/// that leaves a section tells the next holder, as a death does.
 class Lock {
  public:
   Lock(Block& block, std::uint32_t id, std::function<void()> repair = {})
@@ -417,17 +418,32 @@ class Lock {
 
   void lock() {
     const int code = fdsm_lock(dsm_, id_);
+    if (code == FDSM_OK || code == FDSM_HOLDER_DIED) exceptions_ = std::uncaught_exceptions();
+    if (timed_out() == this) timed_out() = nullptr;
     if (code != FDSM_HOLDER_DIED) return check(code);
     if (!repair_) throw Error{code, "lock " + std::to_string(id_) + ": " + fdsm_strerror(code)};
     repair_();
   }
   /// Saves first. A failure inside std::lock_guard's destructor ends the program.
-  void unlock() { check(fdsm_unlock(dsm_, id_)); }
+  void unlock() {
+    // std::unique_lock calls again after an exception.
+    if (timed_out() == this) return void(timed_out() = nullptr);
+    const int code = (std::uncaught_exceptions() > exceptions_ ? fdsm_abandon : fdsm_unlock)(dsm_, id_);
+    if (code == FDSM_UNKNOWN) timed_out() = this;
+    check(code);
+  }
 
  private:
+  /// The one that this thread has last released with FDSM_UNKNOWN.
+  static const Lock*& timed_out() {
+    thread_local const Lock* lock = nullptr;
+    return lock;
+  }
+
   fdsm_t* dsm_;
   std::uint32_t id_;
   std::function<void()> repair_;
+  int exceptions_ = 0;  ///< That were under way when the section began.
 };
 
 }  // namespace v1

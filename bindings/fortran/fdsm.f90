@@ -123,7 +123,7 @@ contains
 
   ! The cause of this thread's last failed call, in words.
   function fdsm_message() result(text)
-    character(:), allocatable :: text
+    character(strlen(fdsm_last_error())) :: text
     text = from_c(fdsm_last_error())
   end function
 
@@ -235,7 +235,7 @@ contains
     class(fdsm_block), intent(in) :: dsm
     integer(int64), intent(in) :: offset, least
     integer, intent(out), optional :: stat
-    call check(fdsm_wait_at_least(dsm%handle, offset, least), stat)
+    call check(fdsm_wait_at_least_signed(dsm%handle, offset, least), stat)
   end subroutine
 
   ! With stat = FDSM_HOLDER_DIED you hold the lock, and its last holder died inside.
@@ -524,16 +524,9 @@ contains
 
   function from_c(string) result(text)
     type(c_ptr), intent(in) :: string
-    character(:), allocatable :: text
+    character(strlen(string)) :: text
     character(kind=c_char), pointer :: letters(:)
-    interface
-      integer(c_size_t) function strlen(string) bind(c)
-        import
-        type(c_ptr), value :: string
-      end function
-    end interface
-    call c_f_pointer(string, letters, [strlen(string)])
-    allocate (character(size(letters)) :: text)
+    call c_f_pointer(string, letters, [len(text)])
     text = transfer(letters, text)
   end function
 end module

@@ -81,7 +81,7 @@ module fdsm_c
       import
       type(c_ptr), value :: dsm
     end function
-    type(c_ptr) function fdsm_last_error() bind(c)
+    pure type(c_ptr) function fdsm_last_error() bind(c)
       import
     end function
     integer(c_int) function fdsm_map(dsm, base) bind(c)
@@ -120,7 +120,11 @@ module fdsm_c
       integer(c_int64_t), value :: offset, expected, desired
       integer(c_int64_t), intent(out) :: before
     end function
-    integer(c_int) function fdsm_wait_at_least(dsm, offset, least) bind(c)
+    pure integer(c_size_t) function strlen(string) bind(c)
+      import
+      type(c_ptr), value :: string
+    end function
+    integer(c_int) function fdsm_wait_at_least_signed(dsm, offset, least) bind(c)
       import
       type(c_ptr), value :: dsm
       integer(c_int64_t), value :: offset, least

@@ -105,7 +105,11 @@ Checked<void> Boundaries::get(const Cut& cut, const Box& frame, std::byte* to) c
     if (box.cells() == 0) continue;
     const auto bytes = read(Cells{reach_, edge.premises, {}}, relative_to(edge.box, box));
     ARRAYS_TRY(bytes);
-    Runs{{box, box}, {box, frame}, cell_bytes_}.copy(bytes->data(), to);
+    // One that was made after the checkpoint that has been restored is all zeros, and must hide no other.
+    const Runs runs{{box, box}, {box, frame}, cell_bytes_};
+    runs.for_each([&](std::int64_t in_edge, std::int64_t in_frame) {
+      for (std::size_t byte = 0; byte < runs.bytes(); ++byte) to[in_frame + byte] |= (*bytes)[in_edge + byte];
+    });
   }
   return {};
 }

@@ -18,7 +18,7 @@ class Boundaries {
 
   /// For one process, before the cells move. It adds arrays only for values other than zero.
   [[nodiscard]] Checked<void> keep(const Heading& before, const Cut& next, const Create& create);
-  /// Fills in those that lie in the frame of one of the cut's tiles.
+  /// Fills in those that lie in the frame of one of the cut's tiles, which must be zeros.
   [[nodiscard]] Checked<void> get(const Cut& cut, const Box& frame, std::byte* to) const;
 
  private:

@@ -61,6 +61,11 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
             finish(id, {});
           },
           [&](const call::Beats&) { finish(id, {}); },
+          [&](const call::OpenRefresh& refresh) {
+            std::uint64_t& open = open_refreshes_[{process.rank, refresh.array}];
+            if (refresh.replaces) open = refresh.exchange;
+            finish(id, {.value = open});
+          },
           [&](const call::Where& where) { coherence_.demand(where.page).locates.push_back(id); },
           [&](const call::Modify& modify) {
             if (!may_write(pending.process, modify.page))
@@ -77,7 +82,9 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
           },
           [&](const call::Lock& lock) { locks_.acquire(pending.process, id, lock); },
           [&](const call::Unlock& unlock) {
-            if (!holder_of(pending.process, unlock.name)) return finish(id, {Outcome::invalid});
+            const auto holder = holder_of(pending.process, unlock.name);
+            if (!holder) return finish(id, {Outcome::invalid});
+            if (unlock.broken) locks_.mark_broken(*holder, unlock.name);
             if (unlock.unused) return blocked_.push_back(id);
             if (process.maps) sections_.note_stores(pending.process);
             after_stores();

@@ -89,10 +89,15 @@ bool Locks::release(ProcessId process, CallId call, const call::Unlock& unlock, 
     if (ticket.process != process || ticket.name != unlock.name || ticket.ask != Ask::reclaim) continue;
     ticket.call = call;
     ticket.section = std::move(section);
-    ask(number, ticket, unlock.unused ? Ask::cancel : Ask::release);
+    ask(number, ticket, unlock.unused ? Ask::cancel : ticket.broken ? Ask::abandon : Ask::release);
     return true;
   }
   return false;
+}
+
+void Locks::mark_broken(ProcessId process, LockName name) {
+  for (auto& [number, ticket] : tickets_)
+    ticket.broken |= ticket.process == process && ticket.name == name && ticket.ask == Ask::reclaim;
 }
 
 void Locks::ask_again() {
@@ -113,7 +118,7 @@ bool Locks::cancel(CallId call) {
   std::erase_if(put_off_, [&](const Ticket& ticket) { return ticket.call == call; });
   for (auto& [number, ticket] : tickets_) {
     if (ticket.call != call) continue;
-    const bool left = ticket.sent || ticket.ask == Ask::release;
+    const bool left = ticket.sent || ticket.ask == Ask::release || ticket.ask == Ask::abandon;
     ticket.call.reset();
     if (ticket.waits()) give_up(number, ticket);
     return left;

@@ -36,6 +36,8 @@ class Locks final : public Occupant {
   void acquire(ProcessId process, CallId call, const call::Lock& lock);
   /// False if the process does not hold it.
   bool release(ProcessId process, CallId call, const call::Unlock& unlock, SectionReport section);
+  /// However it is released, the next holder is told as of a death.
+  void mark_broken(ProcessId process, LockName name);
   /// Takes a waiter out of its line. True if it had been sent there.
   bool cancel(CallId call);
   /// Parks those waiters, or takes them out of their lines, whose sections are put off now.
@@ -96,6 +98,7 @@ class Locks final : public Occupant {
     bool parked = false;     ///< And that it has only its place.
     bool ever_sent = false;
     bool after_death = false;
+    bool broken = false;
     std::uint32_t rewind = 0;  ///< The shard's last restore when it was granted.
     Time good_until{};
     SectionReport section;  ///< For the release to tell.

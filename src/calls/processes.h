@@ -232,6 +232,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   Leftovers leftovers_{context_, coherence_};
   SectionPages sections_{context_, coherence_};
   boost::unordered_flat_map<CallId, std::unique_ptr<Pending>> calls_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint64_t> open_refreshes_;  ///< By rank and array.
   std::vector<CallId> blocked_;
   std::vector<ProcessId> retiring_;
   /// For undone stores, once the page has done with the operation that showed it.

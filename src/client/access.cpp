@@ -222,6 +222,37 @@ int wait_at_least(Attachment& self, const Piece& word, std::uint64_t value) {
   return outcome == Outcome::ok ? over() : raw(outcome);
 }
 
+/// A load, where there can be one, since a read of a page that is lent would cost a save.
+int signed_word(Attachment& self, std::uint64_t offset, std::int64_t& word) {
+  const Mapping* const mapping = Mapping::current();
+  if (mapping == nullptr) return fdsm_read(&self, offset, &word, sizeof word);
+  word = std::atomic_ref{static_cast<std::int64_t*>(mapping->base())[offset / word_size]}.load();
+  return FDSM_OK;
+}
+
+// Nodes compare words without their signs, so this looks again and again while the word is negative.
+int wait_for_signed(Attachment& self, std::uint64_t offset, const Piece& word, std::int64_t value) {
+  const Caller::Whole whole{*self.link, self.timeout()};
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds{1})) {
+    int code = value > 0 ? wait_at_least(self, word, value) : FDSM_OK;
+    std::int64_t now = 0;
+    if (code == FDSM_OK) code = signed_word(self, offset, now);
+    if (code != FDSM_OK || now >= std::min<std::int64_t>(value, 0)) return code;
+    if (const Outcome standing = Caller{*self.link, {}}.standing(); standing != Outcome::ok)
+      return raw(standing);
+  }
+}
+
+int wait_for_word(fdsm_t* dsm, std::uint64_t offset, std::uint64_t value, bool is_signed) {
+  return with_word(dsm, offset, [&](Attachment& self, const Piece& word) -> int {
+    return look_in_place(self, {offset, word_size}, [&] {
+      return is_signed || self.views.has_signed_words(word.page)
+                 ? wait_for_signed(self, offset, word, static_cast<std::int64_t>(value))
+                 : wait_at_least(self, word, value);
+    });
+  });
+}
+
 }  // namespace
 }  // namespace fdsm
 
@@ -268,9 +299,11 @@ int fdsm_compare_swap(fdsm_t* dsm, uint64_t offset, uint64_t expected, uint64_t 
 }
 
 int fdsm_wait_at_least(fdsm_t* dsm, uint64_t offset, uint64_t value) {
-  return with_word(dsm, offset, [&](Attachment& self, const Piece& word) -> int {
-    return look_in_place(self, {offset, word_size}, [&] { return wait_at_least(self, word, value); });
-  });
+  return wait_for_word(dsm, offset, value, false);
+}
+
+int fdsm_wait_at_least_signed(fdsm_t* dsm, uint64_t offset, int64_t value) {
+  return wait_for_word(dsm, offset, value, true);
 }
 
 int fdsm_prefetch(fdsm_t* dsm, uint64_t offset, size_t bytes, int for_writing) {

@@ -4,27 +4,13 @@
 #include "client/attachment.h"
 #include "client/connection/caller.h"
 #include "client/connection/held_locks.h"
+#include "client/farewell.h"
 #include "client/guard/vouching.h"
 #include "client/mapped_range.h"
 #include "system/environment.h"
 
 namespace fdsm {
 namespace {
-
-int make(fdsm_t* dsm, const Call& call) {
-  return with_attachment(
-      dsm, [&](Attachment& self) -> int { return raw(Caller{*self.link, self.timeout()}.make(call)); });
-}
-
-/// For a call whose success confirms the family's stores.
-int confirm(fdsm_t* dsm, const Call& call) {
-  return as_one_call(dsm, [&](Attachment& self) -> int { return raw(Caller{*self.link, {}}.make(call)); });
-}
-
-int tie(const Attachment& self) {
-  const auto tied = self.link->member().tie();
-  return tied ? FDSM_OK : fail(Outcome::invalid, tied.error().message);
-}
 
 int attach(const char* socket, fdsm_t** out) {
   if (out == nullptr) return fail(Outcome::invalid, "there is nowhere to put the handle");
@@ -82,6 +68,15 @@ int fdsm_detach(fdsm_t* dsm) {
     delete &self;
     return code != FDSM_OK || output ? code : fail(Outcome::invalid, output.error().message);
   });
+}
+
+void fdsm_drop(fdsm_t* dsm) {
+  if (dsm == nullptr || static_cast<Attachment*>(dsm)->link->inherited()) return;
+  const bool at_stake = static_cast<Attachment*>(dsm)->link->member().owes_answer();
+  if (const int code = fdsm_detach(dsm); code == FDSM_OK || (code != FDSM_INVALID && !at_stake)) return;
+  say("this process's last stores or output may not have been saved, so it cannot exit with 0: ",
+      last_error());
+  forbid_success();
 }
 
 uint64_t fdsm_size(const fdsm_t* dsm) {
@@ -149,25 +144,9 @@ int fdsm_map(fdsm_t* dsm, void** base) {
   });
 }
 
-int fdsm_sync(fdsm_t* dsm) { return confirm(dsm, call::Sync{}); }
-
-int fdsm_lock(fdsm_t* dsm, uint32_t id) {
-  return with_attachment(dsm, [&](Attachment& self) {
-    const int code = tie(self);
-    if (code != FDSM_OK) return code;
-    const int locked =
-        make(dsm, call::Lock{{LockSpace::program, id}, static_cast<std::uint32_t>(::gettid())});
-    if (locked == FDSM_OK || locked == FDSM_HOLDER_DIED) held_locks::taken(*self.link, id);
-    return locked;
-  });
-}
-
-int fdsm_unlock(fdsm_t* dsm, uint32_t id) {
-  return without_exceptions([&] {
-    const int code = confirm(dsm, call::Unlock{{LockSpace::program, id}});
-    if (code == FDSM_OK || code == FDSM_UNKNOWN) held_locks::given_up(id);
-    return code;
-  });
+int fdsm_sync(fdsm_t* dsm) {
+  return as_one_call(dsm,
+                     [](Attachment& self) -> int { return raw(Caller{*self.link, {}}.make(call::Sync{})); });
 }
 
 int fdsm_counter(fdsm_t* dsm, const char* name, uint64_t* value) {

@@ -26,6 +26,12 @@ struct Kept {
 constinit const Kept* kept = nullptr;
 constinit std::uint32_t handles = 0;  ///< A child of fork begins with its parent's count.
 
+constinit std::atomic<int> failed_process{0};
+
+int true_status(int status) {
+  return (status & 0xff) == 0 && failed_process == ::getpid() ? EXIT_FAILURE : status;
+}
+
 void note_exit(int status) {
   if (status == 0) vouching::vouch(vouching::Occasion::end);
   Farewell* farewell = own_farewell();
@@ -35,7 +41,13 @@ void note_exit(int status) {
 }
 
 // Registered as the library is loaded, so that it runs after the program's own exit handlers.
-[[maybe_unused]] const int hears_exit = ::on_exit([](int status, void*) { note_exit(status); }, nullptr);
+[[maybe_unused]] const int hears_exit = ::on_exit(
+    [](int status, void*) {
+      note_exit(true_status(status));
+      // glibc then goes on with the remaining handlers.
+      if (true_status(status) != status) std::exit(EXIT_FAILURE);
+    },
+    nullptr);
 [[maybe_unused]] const int hears_quick_exit = std::at_quick_exit([] {
   if (Farewell* farewell = own_farewell()) farewell->left = true;
 });
@@ -74,6 +86,11 @@ void take_up(Farewell& farewell, Farewell::Role role, const job::Ticket& ticket)
 
 Farewell* own_farewell() { return owner == ::getpid() ? own.load() : nullptr; }
 
+void forbid_success() {
+  step_in_front_of_exits();
+  failed_process = ::getpid();
+}
+
 RankHandle::RankHandle(NodeLink& link, const job::Ticket& ticket) : link_(link) {
   step_in_front_of_exits();
   bool first = false;
@@ -87,7 +104,7 @@ RankHandle::RankHandle(NodeLink& link, const job::Ticket& ticket) : link_(link) 
     }
     own.load()->handles = ++handles;
   });
-  if (first && own.load()->role == Farewell::Role::worker) listen_for_dismissal();
+  if (first && Farewell::serves_parent(own.load()->role)) listen_for_dismissal();
   // It fails only if the node is lost or has fenced the process, which ends a rank.
   if (first) Caller{link, {}}.one([](Channel::Payload&) { return Request{.kind = Request::Kind::watch}; });
 }
@@ -100,8 +117,8 @@ RankHandle::~RankHandle() {
 extern "C" {
 
 void _exit(int status) {
-  note_exit(status);
-  next_exit(status);
+  note_exit(true_status(status));
+  next_exit(true_status(status));
   __builtin_unreachable();
 }
 

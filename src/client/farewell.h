@@ -9,6 +9,9 @@ namespace fdsm {
 /// Null in a process that is no part of a rank. Safe in signal handlers.
 [[nodiscard]] Farewell* own_farewell();
 
+/// From now on, this process exits with 1 where it would with 0.
+void forbid_success();
+
 /// One for each handle whose link has joined a job. Destroying the last says that the process has detached.
 class RankHandle {
  public:

@@ -93,6 +93,14 @@ struct Unlock {
   /// Nothing that the process did under the lock is still on its way, or has mended what a dead holder left.
   /// So it waits for nothing, and news of such a holder is for the next one.
   bool unused = false;
+  bool broken = false;  ///< The section was left half done.
+};
+/// Answered at once, with the exchange of this rank's tile that has timed out, or zero. Any of the rank's
+/// processes may go on with it.
+struct OpenRefresh {
+  std::uint32_t array = 0;
+  bool replaces = false;
+  std::uint64_t exchange = 0;
 };
 /// Meets the other ranks, and answers with a Combined if the meeting carries values. Answered at once outside
 /// a job. After a cancelled one, only the same again is valid, and resumes it.
@@ -200,7 +208,7 @@ struct Keeps {
 using Call = std::variant<call::Read, call::Modify, call::Wait, call::Sync, call::Lock, call::Unlock,
                           call::Barrier, call::Checkpoint, call::AwaitCommit, call::ReadPinned, call::Restore,
                           call::Where, call::Survey, call::Spread, call::Stocktake, call::Flush, call::Step,
-                          call::Patience, call::Declare, call::Beats, call::Keeps>;
+                          call::Patience, call::Declare, call::Beats, call::Keeps, call::OpenRefresh>;
 
 /// In the order of the C API's codes.
 enum class Outcome : std::uint8_t { ok, invalid, unavailable, unknown, fenced, holder_died };

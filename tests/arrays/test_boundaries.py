@@ -45,12 +45,32 @@ class Boundaries(TileTest):
         """)
         self.cuts(4, "values[1:-1, 1:-1] += 1000; check((2, 2))", "--resume")
 
+    def test_room_that_was_made_for_them_after_a_checkpoint_hides_none_that_it_has(self):
+        self.cuts(1, """
+            fill((1, 1))
+            cut((0, 0))
+            block.checkpoint(1)
+            fill((2, 2))
+            cut((0, 0))
+            block.restore()
+            check((1, 1))
+        """)
+
     def test_a_load_clears_them(self):
         self.cuts(2, "fill((2, 2)); cut((0, 0)); block.checkpoint(1)")
         np.save(self.folder / "u.npy", np.zeros((10, 12)))
         with cluster(self.dir):
             run(FDSM, "load", "--dir", self.dir, "--array", "u", "--step", 1, self.folder / "u.npy")
         self.cuts(2, "values[...] = 0; cut((0, 0)); check((2, 2))", "--resume")
+
+    def test_a_restore_to_before_its_first_opening_makes_an_array_plain(self):
+        self.cuts(1, """
+            cut((1, 1))
+            block.release("u")
+            block.restore()
+            block["u"][...] = values[2:-2, 2:-2]
+            assert np.array_equal(cut((1, 1))[0].inner, values[2:-2, 2:-2])
+        """)
 
     def cut_an_opening_short(self):
         """Returns the name of an array of which only the annex has been made."""

@@ -75,3 +75,22 @@ class SharedTiles(TileTest):
             in_worker(lambda own: own.restore())
             steps(tile, 4)
         """)
+
+    def test_another_handle_goes_on_with_a_refresh_that_has_timed_out(self):
+        self.turns("""
+            def work(first):
+                tiles = open_on(first), open_on(fdsm.attach())
+                steps(tiles[0], 2)
+                if rank == 0:
+                    tiles[0].inner[...] = 3
+                    first.set_timeout(0.01)
+                    try:
+                        tiles[0].refresh()
+                    except fdsm.Unknown:
+                        open("timed out", "w").close()
+                while not os.path.exists("timed out"):
+                    time.sleep(0.01)
+                steps(tiles[1], 3)
+                first.set_timeout(None)
+            in_worker(work)
+        """)

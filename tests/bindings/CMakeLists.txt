@@ -9,6 +9,7 @@ add_test(NAME bindings.cxx_unlent COMMAND fdsm_cli run -n 3 --size 16M --no-lend
 set_tests_properties(bindings.cxx bindings.cxx_ranks bindings.cxx_unlent PROPERTIES PROCESSORS 2 TIMEOUT 120)
 
 fdsm_user_test(bindings.python test_python.py)
+fdsm_user_test(bindings.failures test_failures.py PROCESSORS 2)
 fdsm_user_test(bindings.examples test_examples.py CLASS CxxAndPython)
 fdsm_user_test(tutorial test_tutorial.py)
 fdsm_user_test(bindings.installed test_installed.py CLASS CAndPython)

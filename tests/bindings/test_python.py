@@ -206,7 +206,7 @@ def until_ctrl_c(body, microseconds):
         pass
 
 def section():
-    with block.lock(6):
+    with block.lock(6, repair=int):
         count[0] += 1
 
 for delay in range(2000, 5000, 30):
@@ -274,7 +274,7 @@ except KeyboardInterrupt:
     def test_a_ctrl_c_at_any_call_in_a_with_is_raised(self) -> None:
         code = """
 import itertools
-lock = block.lock(12)
+lock = block.lock(12, repair=int)
 def interrupt(frame, event, _):
     global calls_left
     calls_left -= event == 'call'

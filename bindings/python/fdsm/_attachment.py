@@ -38,7 +38,7 @@ class Attachment:
     def __del__(self, getpid: Callable[[], int] = os.getpid, library: ctypes.CDLL = c) -> None:
         # The defaults outlive this module at exit. A forked child does not own its parent's attachment.
         if getpid() == self._pid:
-            library.fdsm_detach(self.handle)
+            library.fdsm_drop(self.handle)
 
     # A second object with this handle would detach it under the first.
     def __deepcopy__(self, _: object) -> Attachment:

@@ -274,7 +274,12 @@ class Block:
         return self._word(c.fdsm_compare_swap, unsigned("an offset", offset), *words)
 
     def wait_at_least(self, offset: int, value: int) -> None:
-        self._open.call(c.fdsm_wait_at_least, unsigned("an offset", offset), unsigned("a word", value))
+        """The word is signed if it lies in an int64 array, or `value` is negative."""
+        offset = unsigned("an offset", offset)
+        if -(2**63) <= value < 0:
+            self._open.call(c.fdsm_wait_at_least_signed, offset, int(value))
+        else:
+            self._open.call(c.fdsm_wait_at_least, offset, unsigned("a word", value))
 
     def lock(self, number: int, repair: Callable[[], object] | None = None) -> Lock:
         """One of the block's locks, not yet held: `with block.lock(7): ...`."""

@@ -56,6 +56,7 @@ _ENTRY = POINTER(ArrayEntry)
 _BOX: list[type] = [c_void_p, c_char_p, c_int, c_int, POINTER(c_int64), POINTER(c_int64), c_void_p]
 _SIGNATURES: dict[str, tuple[type, list[type]]] = {
     "attach": (c_int, [c_char_p, POINTER(c_void_p)]),
+    "drop": (None, [c_void_p]),
     "detach": (c_int, [c_void_p]),
     "size": (c_uint64, [c_void_p]),
     "rank": (c_int, [c_void_p]),
@@ -73,6 +74,8 @@ _SIGNATURES: dict[str, tuple[type, list[type]]] = {
     "compare_swap": (c_int, [c_void_p, c_uint64, c_uint64, c_uint64, _WORD]),
     "wait_at_least": (c_int, [c_void_p, c_uint64, c_uint64]),
     "lock": (c_int, [c_void_p, c_uint32]),
+    "wait_at_least_signed": (c_int, [c_void_p, c_uint64, ctypes.c_int64]),
+    "abandon": (c_int, [c_void_p, c_uint32]),
     "unlock": (c_int, [c_void_p, c_uint32]),
     "barrier": (c_int, [c_void_p]),
     "step": (c_int, [c_void_p, c_uint64]),

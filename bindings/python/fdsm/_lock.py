@@ -40,7 +40,8 @@ class Lock:
     """A fair lock, held by a process.
 
     If the last holder died inside, acquire() calls `repair` with the lock held, or else raises HolderDied.
-    An exception leaves the lock held, so that nobody takes the half-changed data for whole.
+    An exception there leaves the lock held, so that nobody takes the half-changed data for whole.
+    One that leaves a `with` tells the next holder, as a death does.
     """
 
     def __init__(self, block: Block, number: int, repair: Callable[[], object] | None = None) -> None:
@@ -75,18 +76,21 @@ class Lock:
 
     def release(self) -> None:
         """Saves this process's stores first."""
+        self._leave(c.fdsm_unlock)
+
+    def _leave(self, unlock: Callable[..., int]) -> None:
         codes: list[int] = []
         try:
             # A frame that someone keeps can keep the last resort alive, into a later section.
             del self._holder[:]
             self._last_resort = None
-            self._call(c.fdsm_unlock, codes)
+            self._call(unlock, codes)
         except Error:
             raise
         except BaseException:
             # It may have come before the call, or ended it before it left this process.
             if codes in ([], [Unavailable.code]):
-                self._call(c.fdsm_unlock, codes)
+                self._call(unlock, codes)
             raise
 
     def _watch_with(self, holder: list[int]) -> weakref.ref[Any] | None:
@@ -95,7 +99,8 @@ class Lock:
             return None
         leave, self._coming_with = self._coming_with(), None
         twin = Lock(self._block, self._number)
-        return leave and weakref.ref(leave, lambda _: twin.release() if holder == [os.getpid()] else None)
+        abandon = partial(twin._leave, c.fdsm_abandon)
+        return leave and weakref.ref(leave, lambda _: abandon() if holder == [os.getpid()] else None)
 
     def __enter__(self) -> Lock:
         # Python can raise KeyboardInterrupt on entering __exit__, before its first line. A __del__ would run
@@ -108,5 +113,5 @@ class Lock:
         return self
 
     @_noting_with
-    def __exit__(self, *_: object) -> None:
-        self.release()
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self._leave(c.fdsm_unlock if kind is None else c.fdsm_abandon)

@@ -10,6 +10,8 @@
 
 **Not chosen.** A refusal would come only at a restart, and would stop programs that narrow their halos on purpose. A copy in the process would not be in a checkpoint that is taken meanwhile.
 
+**What a tester of the fix found.** An array that was made after a checkpoint outlasts a restore, as zeros, and hid an older one. Overlapping arrays are now combined by OR.
+
 **Test.** `arrays.boundaries`.
 
 **Cost.** Room for those faces, and names that begin with `#edge`.

@@ -16,6 +16,8 @@ The old first refresh had a second race: it cleared the words before it met, whi
 **The same mistake elsewhere.** `OpenTiles::after_restore` stopped at the first tile that failed, and left the later ones as they were. It now visits all.
 A handle's `last_awaited` only decides whether the node hears of a wait.
 
+**What a tester of the fix found.** Whether a refresh had timed out was still private, so another process that called again got the next step's halos. The node now keeps that for the rank. A mark in the block would be a store, which no timeout limits.
+
 **Test.** `arrays.shared_tiles`: workers, two handles, a worker in only one rank, and a restore by a worker.
 
 **Cost.** Two more meetings at a tile's first refresh, and a few loads in each.

@@ -23,9 +23,18 @@ Checked<Premises> premises_of(Attachment& self, const char* name) {
   return names_of(self).and_then([&](const std::vector<Array>& all) { return Premises::find(name, all); });
 }
 
+/// The first opening of an array that was made for tiles must not take it for zeros any more.
+Checked<void> begin_plain_use(NodeLink& link, const Location& location) {
+  const auto& [premises, heading, stamp] = location;
+  if (!heading || !premises.made_tiled() || heading->state != Heading::State::unused) return {};
+  return premises.write_heading({.connection = link, .arrangement = stamp.arrangement},
+                                {Heading::State::plain});
+}
+
 Checked<Array> plain(Attachment& self, const Array& array) {
   const auto location = locate(*self.link, arrays::name_of(array), self.place->in_job);
   ARRAYS_TRY(location);
+  ARRAYS_TRY(begin_plain_use(*self.link, *location));
   auto in_order = location->premises.check_plain({*self.link});
   if (!in_order && in_order.error().code == FDSM_INVALID && location->stamp.block == Block::held &&
       location->stamp.job != Stamp::Job::restored)
@@ -147,9 +156,7 @@ Checked<void> put_at(NodeLink& link, const Location& location, const Wish& wish,
   if (stamp.replacing()) return arrays::refuse(std::string{why_not(BlockUse::write, stamp.block)});
   ARRAYS_TRY(heading);
   const arrays::Reach reach{.connection = link, .arrangement = stamp.arrangement};
-  // Its first opening must not take it for zeros.
-  if (premises.made_tiled() && heading->state == Heading::State::unused)
-    ARRAYS_TRY(premises.write_heading(reach, {Heading::State::plain}));
+  ARRAYS_TRY(begin_plain_use(link, location));
   const auto* const from = static_cast<const std::byte*>(wish.memory);
   if (aside.empty()) aside.assign(from, from + bytes_aside(wish, premises, *box));
   return arrays::Cells{reach, premises, *heading}.put(*box, aside.empty() ? from : aside.data(), progress);

@@ -2,6 +2,7 @@
 #include "arrays/connected.h"
 #include "client/arrays/opening.h"
 #include "client/attachment.h"
+#include "client/open_call.h"
 
 namespace fdsm {
 namespace {
@@ -60,6 +61,7 @@ int fdsm_tile_open(fdsm_t* dsm, const char* name, const fdsm_tiling_t* tiling, f
                   "a tiled array has 1 to " + std::to_string(FDSM_DIMENSIONS_MAX) + " dimensions");
     if ((tiling->flags & ~(FDSM_FORTRAN_ORDER | FDSM_NO_CORNERS)) != 0)
       return fail(Outcome::invalid, "a tiling's flags are FDSM_FORTRAN_ORDER and FDSM_NO_CORNERS");
+    if (const int code = OpenCall::check_none(self); code != FDSM_OK) return code;
     // An opening may write, but tells the program nothing about its stores.
     Confirmation withheld;
     const auto tile = open_tile(self, name, in_c_order(*tiling));
@@ -79,6 +81,7 @@ int fdsm_tile_refresh(fdsm_t* dsm, const fdsm_tile_t* tile) {
     if (!open || open->memory() != tile->data)
       return fail(Outcome::invalid,
                   "the tile was not opened with this handle, or its array has been released or cut anew");
+    if (const int code = OpenCall::check_none(self); code != FDSM_OK) return code;
     return open->refresh();
   });
 }

@@ -58,7 +58,6 @@ Checked<bool> Tile::in_place() const {
 }
 
 Checked<void> Tile::after_restore() {
-  timed_out_.reset();
   const auto stayed = in_place();
   ARRAYS_TRY(stayed);
   if (!*stayed) ARRAYS_TRY(Opening{self_, array(), cut()}.repeat());
@@ -114,8 +113,18 @@ Checked<void> Tile::agree_on_count() const {
     word(passage, *last + 1) = 0;
     word(passage, *last) = value_of(*last);
   }
+  open_exchange(0);
   ++meeting.part;
   return arrays::ask(*self_.link, call::Barrier{meeting}, {}).map([](const Answer&) {});
+}
+
+std::uint64_t Tile::open_exchange(std::optional<std::uint64_t> replacement) const {
+  // It fails only if the node is lost or has fenced the process, which ends a rank.
+  const auto whole = Caller::Whole::to_the_end(*self_.link);
+  return self_.link
+      ->call(call::OpenRefresh{static_cast<std::uint32_t>(number()), replacement.has_value(),
+                               replacement.value_or(0)})
+      .value;
 }
 
 // A neighbour whose word shows exchange n has read our n - 1, so that set of mailboxes is free for n + 1.
@@ -161,9 +170,11 @@ int Tile::refresh() {
     declare_mailboxes();
   }
   std::uint64_t exchange = last_exchange();
-  if (timed_out_ != exchange) send(++exchange);
+  const bool goes_on = exchange != 0 && finished_ != exchange && open_exchange() == exchange;
+  if (!goes_on) send(++exchange);
   const int code = receive(exchange);
-  timed_out_ = code == FDSM_OK ? std::nullopt : std::optional{exchange};
+  finished_ = code == FDSM_OK ? std::optional{exchange} : std::nullopt;
+  if (goes_on == finished_.has_value()) open_exchange(finished_ ? 0 : exchange);
   return code;
 }
 

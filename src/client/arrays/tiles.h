@@ -47,6 +47,8 @@ class Tile {
   [[nodiscard]] std::uint64_t last_exchange() const;
   /// Gives all ranks the same last exchange.
   [[nodiscard]] arrays::Checked<void> agree_on_count() const;
+  /// See call::OpenRefresh.
+  std::uint64_t open_exchange(std::optional<std::uint64_t> replacement = {}) const;
   void send(std::uint64_t exchange) const;
   [[nodiscard]] int receive(std::uint64_t exchange) const;
 
@@ -64,7 +66,7 @@ class Tile {
 
   /// Until its first refresh: the last exchange at the opening or the restore.
   std::optional<std::uint64_t> found_;
-  std::optional<std::uint64_t> timed_out_;  ///< The next call goes on with that exchange.
+  std::optional<std::uint64_t> finished_;  ///< The last exchange that this handle has seen to its end.
 };
 
 class OpenTiles {

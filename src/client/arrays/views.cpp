@@ -165,7 +165,16 @@ Checked<void> Views::start() {
   return {};
 }
 
+bool Views::has_signed_words(PageId page) {
+  if (!any_signed_) return false;
+  const std::lock_guard lock{mutex_};
+  return std::ranges::any_of(views_ | std::views::values, [&](const View& view) {
+    return view.is_signed() && view.pages.overlaps({page});
+  });
+}
+
 void Views::publish() {
+  any_signed_ = std::ranges::any_of(views_ | std::views::values, &View::is_signed);
   Arrangement all;
   for (const auto& [number, view] : views_) all = all.with(view.arrangement);
   oldest_ = all;

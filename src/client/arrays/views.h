@@ -30,6 +30,7 @@ class Views {
     Arrangement arrangement;  ///< The cells lay there then. If it is the default, the view is not watched.
 
     [[nodiscard]] static View plain(const Location& location);
+    [[nodiscard]] bool is_signed() const { return !tile && array.type == FDSM_INT64; }
     [[nodiscard]] bool watched() const { return arrangement != Arrangement{}; }
   };
 
@@ -45,7 +46,9 @@ class Views {
   /// Refuses if those pages lie in a view whose cells have moved. Otherwise that holds until the node has a
   /// later arrangement than the one returned, which is the default if they lie in no watched view.
   [[nodiscard]] arrays::Checked<Arrangement> check(PageRun pages);
-  /// The same for all views at once, with no lock and no look.
+  /// Whether that page lies in the view of a plain array of 64-bit signed integers.
+  [[nodiscard]] bool has_signed_words(PageId page);
+  /// As check(), for all views at once, with no lock and no look.
   [[nodiscard]] Arrangement oldest() const { return oldest_.load(); }
   [[nodiscard]] bool outdated(Arrangement arrangement) const {
     return arrangement.outdated_by(link_.channel().arrangement.load());
@@ -70,6 +73,7 @@ class Views {
   std::mutex mutex_;
   std::map<std::uint32_t, View> views_;
   std::atomic<Arrangement> oldest_{Arrangement{}};
+  std::atomic<bool> any_signed_{false};
   std::uint32_t last_number_ = 0;
   bool mapped_ = false;
   std::atomic<bool> stopping_{false};

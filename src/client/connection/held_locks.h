@@ -3,7 +3,7 @@
 // later.
 #pragma once
 
-#include <cstdint>
+#include "core/calls.h"
 
 namespace fdsm {
 
@@ -13,7 +13,9 @@ namespace held_locks {
 
 void taken(const NodeLink& link, std::uint32_t id);
 /// Through any handle.
-void given_up(std::uint32_t id);
+void given_up(std::uint32_t id, Outcome outcome);
+/// This thread has ended its own section by an unlock that gave FDSM_UNKNOWN. True only once.
+[[nodiscard]] bool is_repeat(std::uint32_t id);
 /// Those that it took pass on with it.
 void detached(const NodeLink& link);
 /// Its own restore has freed them all.

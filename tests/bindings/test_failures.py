@@ -1,0 +1,134 @@
+"""No binding hides a failure, or takes a negative word for a large one."""
+
+import contextlib
+import multiprocessing
+import sys
+import unittest
+
+import fdsm
+from c_program import c_program
+from known_issue import known_issue
+from user import BUILD, FDSM, UserTest, attempt, run, socket_of
+
+FORTRAN = BUILD / "lib" / "libfdsm_fortran.a"
+CXX = r"""
+#include <fdsm.hpp>
+#include <mutex>
+#include <thread>
+int main(int count, char** words) {
+  fdsm::Block block{words[1]};
+  fdsm::Lock lock{block, 7};
+  const auto tell_nodes = [&](int signal) {
+    for (int word = 2; word < count; ++word) kill(atoi(words[word]), signal);
+    usleep(50000);
+  };
+  %s
+}
+"""
+
+SPAWNS = """
+import fdsm, multiprocessing, subprocess, sys
+def fill():
+    global cells
+    cells = fdsm.attach(sys.argv[1]).array("cells", 1)
+    cells[0] = 1
+if __name__ == "__main__":
+    block = fdsm.attach(sys.argv[1])
+    block.checkpoint(0)
+    (worker := multiprocessing.get_context("forkserver").Process(target=fill)).start()
+    worker.join()
+    restores = "import fdsm, sys; fdsm.attach(sys.argv[1]).restore()"
+    subprocess.run([sys.executable, "-c", restores, sys.argv[1]], check=True)
+    try:
+        block.sync()
+    except fdsm.Fenced:
+        print("fenced")
+"""
+
+
+class Failures(UserTest):
+    def setUp(self):
+        super().setUp()
+        self.dir = self.folder / "cluster"
+        self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.dir)
+        run(FDSM, "cluster", "up", "--dir", self.dir, "-n", 5, "--size", "16M", "--lease", "20s")
+        self.block = self.enterContext(fdsm.attach(socket_of(self.dir, 1)))
+
+    def cxx(self, body):
+        """It may pause three other nodes, which go on afterwards."""
+        nodes = [(self.dir / f"node-{node}" / "pid").read_text().strip() for node in (2, 3, 4)]
+        program = c_program(self.folder, CXX % body, "-std=c++20", compiler="c++")
+        try:
+            return attempt(program, socket_of(self.dir), *nodes)
+        finally:
+            run("kill", "-CONT", *nodes)
+
+    def repairs(self):
+        calls = []
+        with self.block.lock(7, lambda: calls.append(1)):
+            return len(calls)
+
+    def test_an_exception_that_leaves_a_section_tells_the_next_holder_once(self):
+        with contextlib.suppress(KeyboardInterrupt), self.block.lock(7):
+            raise KeyboardInterrupt
+        self.assertEqual((self.repairs(), self.repairs()), (1, 0))
+        self.assertEqual(self.cxx("try { std::lock_guard held{lock}; throw 1; } catch (int) {}"), (0, ""))
+        self.assertEqual((self.repairs(), self.repairs()), (1, 0))
+
+    def test_a_whole_section_inside_an_unwinding_destructor_tells_nothing(self):
+        body = """struct Tidy { fdsm::Lock& lock; ~Tidy() { std::lock_guard held{lock}; } };
+                  try { Tidy tidy{lock}; throw 1; } catch (int) {}"""
+        self.assertEqual((self.cxx(body), self.repairs()), ((0, ""), 0))
+
+    def test_an_unlock_that_is_repeated_after_a_timeout_frees_no_other_threads_lock(self):
+        body = """
+            {
+              std::unique_lock held{lock};
+              tell_nodes(SIGSTOP);
+              block.set_timeout(std::chrono::milliseconds{200});
+              for (int code = FDSM_UNAVAILABLE; code == FDSM_UNAVAILABLE;)
+                try { held.unlock(); CHECK(false); } catch (const fdsm::Error& error) { code = error.code(); }
+              tell_nodes(SIGCONT);
+              block.set_timeout({});
+              std::thread{[&] { fdsm_lock(block.handle(), 7); }}.join();
+              CHECK(fdsm_unlock(block.handle(), 7) == FDSM_INVALID);
+            }
+            CHECK(fdsm_unlock(block.handle(), 7) == FDSM_OK);
+        """
+        self.assertEqual(self.cxx(body), (0, ""))
+
+    def test_a_destructor_that_could_not_save_fails_the_exit(self):
+        status, output = self.cxx("""
+            block.array<long>("result", 1)[0] = 42;
+            block.set_timeout(std::chrono::milliseconds{1});
+            tell_nodes(SIGSTOP);
+        """)
+        self.assertEqual((status, "may not have been saved" in output), (1, True), output)
+
+    def test_a_negative_word_of_a_signed_array_is_below_zero(self):
+        flags = self.block.array("flags", 1, "int64")
+        flags[0] = -2
+        self.block.wait_at_least(self.block.offset_of(flags), -2)
+        self.block.set_timeout(0.05)
+        for value in -1, 0, 3:
+            self.assertRaises(fdsm.Unavailable, self.block.wait_at_least, self.block.offset_of(flags), value)
+        self.block.set_timeout(None)
+        flags[0] = 3
+        self.block.wait_at_least(self.block.offset_of(flags), 3)
+
+    def test_multiprocessing_gets_no_copy_of_a_view_unless_that_is_meant(self):
+        field = self.block.array("field", (2, 2))
+        ours, theirs = multiprocessing.Pipe()
+        self.assertRaises(TypeError, ours.send, field[1])
+        ours.send(field[1].copy())
+        self.assertEqual(list(theirs.recv()), [0, 0])
+
+    @unittest.skipUnless(FORTRAN.exists(), "it needs Fortran")
+    def test_fortran_keeps_no_length_of_a_message_where_threads_share_it(self):
+        self.assertNotIn("slen", run("nm", FORTRAN))
+
+    def test_a_sync_answers_for_a_worker_that_was_not_forked(self):
+        (self.folder / "spawns.py").write_text(SPAWNS)
+        output = run(sys.executable, self.folder / "spawns.py", socket_of(self.dir))
+        with known_issue("sync-skips-spawned-worker"):
+            self.assertIn("fenced", output)
