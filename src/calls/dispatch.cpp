@@ -291,9 +291,11 @@ void Processes::finish(CallId call, Answer answer) {
     return void(calls_.erase(pending));
   }
   const auto* read = std::get_if<call::Read>(&made.call);
-  if (read != nullptr && answer.outcome == Outcome::ok && context_.era.block.now == Block::loading &&
+  const Block block = context_.era.block.now;
+  if (read != nullptr && answer.outcome == Outcome::ok &&
+      (block == Block::loading || (block == Block::filling && processes_.at(made.process).attempt == 0)) &&
       context_.layout.in_block(read->page) && families_.is_programs(made.process))
-    answer = refusal(std::string{why_not(BlockUse::copy, Block::loading)});
+    answer = refusal(std::string{why_not(BlockUse::copy, block)});
   if (answer.outcome == Outcome::ok && withholds(made)) {
     made.withheld = std::move(answer);
     return blocked_.push_back(call);
