@@ -7,7 +7,7 @@ program buffered_send
   real(8), save :: strip(n) = 0, room(8 * n)
   type(fdsm_block) :: dsm
   integer(8) :: step
-  integer, target :: count = 0
+  real(8), allocatable, target :: ballast(:)
   real(8), pointer, asynchronous :: fields(:, :)
   type(MPI_Request) :: both(2)
   real(8), save, asynchronous :: sent(4 * n) = 1
@@ -20,9 +20,11 @@ program buffered_send
     if (dsm%rank == 1) call MPI_Recv(strip, n, MPI_DOUBLE_PRECISION, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE)
     call dsm%step(step)
   end do
-  call dsm%protect('count', count)
+  ! Rank 1 takes long over its copies, so rank 0 waits for it while nobody can store.
+  allocate (ballast(dsm%rank * 48 * n), source=1.0_8)
+  call dsm%protect('ballast', ballast)
   call dsm%array('fields', fields, [4 * n, 2])
-  do step = 4, 20
+  do step = 4, 9
     call MPI_Irecv(fields(1, dsm%rank + 1), 4 * n, MPI_DOUBLE_PRECISION, 1 - dsm%rank, 0, MPI_COMM_WORLD, both(1))
     call MPI_Isend(sent, 4 * n, MPI_DOUBLE_PRECISION, 1 - dsm%rank, 0, MPI_COMM_WORLD, both(2))
     call dsm%checkpoint(step)

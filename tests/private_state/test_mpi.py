@@ -33,8 +33,9 @@ class Relaunch(HostsTest):
         return FDSM, "join", "--dir", self.dir, "--launcher", MPIRUN, *options, "--"
 
     def test_a_rank_that_waits_in_a_step_lets_its_buffered_send_go_on(self):
-        with cluster(self.dir, 5):
-            run(*self.join("--fresh"), BUILD / "bin/test-buffered-send")
+        in_pieces = os.environ | {"OMPI_MCA_btl_vader_single_copy_mechanism": "none"}
+        with cluster(self.dir, 5, "80M"):
+            run(*self.join("--fresh"), BUILD / "bin/test-buffered-send", env=in_pieces)
 
     def test_the_example_loses_two_nodes_and_writes_the_log_of_the_unprotected_program(self):
         added = (SOURCE / "examples/mpi_shallow.f90").read_text().count("! added\n")
