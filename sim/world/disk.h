@@ -76,7 +76,10 @@ class FakeDisk final : public Disk {
     return !failed_ && !full_ && latency <= 1ms && busy_until_ <= world_.now() + 10ms;
   }
 
+  [[nodiscard]] bool in_doubt() const override { return doubted; }
+
   Duration latency = 200us;
+  bool doubted = false;
 
  private:
   [[nodiscard]] std::vector<Handle> sound_versions(PageId page) const;

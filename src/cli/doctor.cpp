@@ -96,26 +96,16 @@ Result<Duration> time_syncs(const std::filesystem::path& folder) {
   return times[times.size() / 2];
 }
 
-/// It may be a link to another disk.
-std::filesystem::path own_data_folder(const ClusterFolder& folder, const ClusterConfig& config) {
-  for (std::size_t i = 0; i < config.hosts.size(); ++i) {
-    if (running_pid(folder, static_cast<NodeId>(i)) != 0) return folder.data(static_cast<NodeId>(i));
-  }
-  return folder.data(NodeId{});
-}
-
-void check_disk(Findings& findings, std::filesystem::path folder, const ClusterConfig& config) {
-  // `fdsm run` makes the folders that are missing, but not the target of a link.
-  for (struct stat status{};
-       ::lstat(folder.c_str(), &status) != 0 && errno == ENOENT && folder.has_relative_path();)
-    folder = plain_path(folder).parent_path();
+/// For the file system that holds the data of so many of this machine's nodes.
+void check_disk(Findings& findings, const std::filesystem::path& folder, std::size_t nodes,
+                const ClusterConfig& config) {
   const auto sync = time_syncs(folder);
   if (!sync) return findings.add(Verdict::fail, "disk", sync.error().message);
-  if (config.durability == Durability::memory) return;
+  if (config.durability == Durability::memory || nodes == 0) return;
   findings.check("disk", *sync < 5ms,
                  fmt::format("a synced write in {} takes {} us", folder.string(), *sync / 1us), Verdict::note,
                  "every save waits that long, so use a local SSD or --durability memory");
-  const Backing backing = backing_of(own_data_folder({folder}, config));
+  const Backing backing = backing_of(folder);
   if (backing.kind == Backing::Kind::memory) {
     findings.add(
         Verdict::fail, "disk",
@@ -131,17 +121,52 @@ void check_disk(Findings& findings, std::filesystem::path folder, const ClusterC
   struct statfs system{};
   if (::statfs(folder.c_str(), &system) != 0) return;
   // Three copies of a page's newest version and of its checkpoint, on this machine's share of the nodes.
-  std::size_t local = 0;
-  for (std::size_t i = 0; i < config.hosts.size(); ++i)
-    local += running_pid({folder}, static_cast<NodeId>(i)) != 0 ? 1 : 0;
-  const double share = config.hosts.empty() ? 1
-                                            : static_cast<double>(std::max<std::size_t>(local, 1)) /
-                                                  static_cast<double>(config.hosts.size());
+  const double share =
+      config.hosts.empty() ? 1 : static_cast<double>(nodes) / static_cast<double>(config.hosts.size());
   const double needed = 2 * quorum * static_cast<double>(config.size) * share;
   const double room = static_cast<double>(system.f_bavail) * static_cast<double>(system.f_bsize);
   findings.check("disk", room >= needed, approximate_size(room) + " are free", Verdict::note,
                  fmt::format("a full block of {} keeps {} or more here", format_size(config.size),
                              approximate_size(needed)));
+}
+
+/// Those that run here, or else all that have a folder here.
+std::vector<NodeId> nodes_with_data_here(const ClusterFolder& folder, const ClusterConfig& config) {
+  std::vector<NodeId> running;
+  std::vector<NodeId> stored;
+  for (std::size_t index = 0; index < config.hosts.size(); ++index) {
+    const auto node = static_cast<NodeId>(index);
+    if (running_pid(folder, node) != 0) running.push_back(node);
+    if (::access(folder.data(node).c_str(), F_OK) == 0) stored.push_back(node);
+  }
+  return running.empty() ? stored : running;
+}
+
+/// A node's data may be a link to another disk.
+void check_disks(Findings& findings, const ClusterFolder& folder, const ClusterConfig& config) {
+  struct Place {
+    std::filesystem::path path;
+    dev_t device = 0;
+    std::size_t nodes = 0;
+  };
+  const auto place_of = [](const std::filesystem::path& path) {
+    struct stat status{};
+    return Place{path, ::stat(path.c_str(), &status) == 0 ? status.st_dev : 0};
+  };
+  // `fdsm run` makes the folders that are missing, but not the target of a link.
+  std::filesystem::path root = folder.root;
+  for (struct stat status{};
+       ::lstat(root.c_str(), &status) != 0 && errno == ENOENT && root.has_relative_path();)
+    root = plain_path(root).parent_path();
+  std::vector places{place_of(root)};
+  const std::vector<NodeId> nodes = nodes_with_data_here(folder, config);
+  if (nodes.empty()) places.front().nodes = 1;
+  for (const NodeId node : nodes) {
+    const Place place = place_of(folder.data(node));
+    const auto known = std::ranges::find(places, place.device, &Place::device);
+    ++(known != places.end() ? *known : places.emplace_back(place)).nodes;
+  }
+  for (const Place& place : places) check_disk(findings, place.path, place.nodes, config);
 }
 
 void check_reach(Findings& findings, const ClusterFolder& folder, const ClusterConfig& config, bool pending) {
@@ -209,7 +234,7 @@ Result<int> run(const DoctorArguments& arguments) {
     return 1;
   }
   check_limits(findings, *config);
-  check_disk(findings, folder.root, *config);
+  check_disks(findings, folder, *config);
   if (config->hosts.empty()) {
     findings.add(Verdict::note, "network", "not checked: give --dir with a cluster's folder");
   } else {

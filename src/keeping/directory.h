@@ -31,6 +31,7 @@ struct Replacement {
   std::size_t seat = 0;
   NodeId by{};
   Reason reason = Reason::need;
+  int call_offs = 0;  ///< How often this newcomer has been too slow to seal.
 };
 
 class Directory {

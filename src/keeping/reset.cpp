@@ -355,9 +355,11 @@ void Reset::try_choosing() {
   const bool all_heard = std::ranges::all_of(members_, [&](const Member& member) {
     return member.sealed || !member.answered() || !links_.can_keep(member.peer.node);
   });
-  // The next try would choose the same newcomer, whose disk may be slow.
+  // A newcomer is tried again only if no other is quicker.
+  constexpr int most_doublings = 4;
   const bool needed = lacks_newcomer() && links_.can_keep(members_[replacement_->seat].peer.node);
-  if (!all_heard && !waited_for_stragglers(needed ? context_.lease_over(2) : Duration{})) return;
+  const int halves = needed ? 1 << std::min(replacement_->call_offs, most_doublings) : 0;
+  if (!all_heard && !waited_for_stragglers(halves * context_.lease_over(2))) return;
 
   if (cold_ && return_to_recorded_seats()) return;
   end_forgotten_attempts();
@@ -418,6 +420,7 @@ void Reset::try_choosing() {
 
 // No record names the new set yet, and the seals of those that stay count for the old one too.
 void Reset::call_off_replacement() {
+  if (!members_[replacement_->seat].sealed) slow_newcomer_ = replacement_->by;
   view_.seats = base_.seats;
   view_.writer = base_.writer;
   Member& back = members_[replacement_->seat] = std::exchange(left_, {});

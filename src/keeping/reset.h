@@ -31,6 +31,8 @@ class Reset {
   [[nodiscard]] Generation generation() const { return view_.generation; }
   /// Once it is open: the shard has other keepers than before.
   [[nodiscard]] bool moved_a_seat() const { return outgoing_.has_value(); }
+  /// The newcomer for want of whose seal the replacement was called off.
+  [[nodiscard]] std::optional<NodeId> slow_newcomer() const { return slow_newcomer_; }
   /// Open, and every version is on three keepers.
   [[nodiscard]] bool mended() const { return phase_ == Phase::open && (!mending_ || mending_->done()); }
   /// Why it cannot go on, if that is not just for want of keepers.
@@ -115,6 +117,7 @@ class Reset {
   const bool gathers_;  ///< As in msg::Recall.
   const Duration rush_;
   std::optional<NodeId> outgoing_;
+  std::optional<NodeId> slow_newcomer_;
   Member left_;                  ///< The outgoing keeper as it answered the recall, if it did.
   std::vector<Member> members_;  ///< By seat, and until sealing the replacement after them.
   Phase phase_ = Phase::recalling;

@@ -76,9 +76,15 @@ std::optional<Replacement> Steward::replacement(ShardId shard, Duration early) {
                          links_.away_for(node) > replace_after(context_, shard) -
                                                      std::min(early, context_.settings.replace_after / 2);
     if (!leaving || node == context_.self.node) continue;
-    for (const NodeId candidate : directory_.candidates(shard, seat)) {
+    const auto call_offs = [&known = watches_[shard].call_offs](NodeId host) {
+      return known.contains(host) ? known.at(host) : 0;
+    };
+    std::vector<NodeId> candidates = directory_.candidates(shard, seat);
+    std::ranges::stable_sort(candidates, {}, call_offs);
+    for (const NodeId candidate : candidates) {
       links_.keep_in_touch(candidate);
-      if (links_.can_keep(candidate)) return Replacement{seat, candidate};
+      if (links_.can_keep(candidate))
+        return Replacement{.seat = seat, .by = candidate, .call_offs = call_offs(candidate)};
       if (links_.away_for(candidate) < context_.timing.interest) break;  // It may yet answer.
     }
   }
@@ -361,7 +367,11 @@ void Steward::drive(ShardId shard, Watch& watch) {
   if (!opened && watch.reset->phase() == Reset::Phase::open && watch.reset->moved_a_seat()) {
     announcer_.announce(shard, !watch.seating);
     watch.spread_at = Time{};
+    watch.call_offs.clear();
   }
+  if (const auto slow = watch.reset->slow_newcomer();
+      slow && !opened && watch.reset->phase() >= Reset::Phase::open)
+    ++watch.call_offs[*slow];
   if (const auto obstacle = watch.reset->obstacle()) make_known(*obstacle, watch);
   if (watch.reset->phase() == Reset::Phase::abandoned) watch.reset.reset();
   const bool over = !watch.reset || watch.reset->phase() == Reset::Phase::open;

@@ -40,14 +40,15 @@ class Steward {
     Time seconded_at{};  ///< When another keeper last shared a suspicion.
     Time due_since = never;
     Time complained_at{};
-    Time told_at{};                ///< That the shard has ended.
-    Time seating_until{};          ///< A first writer has come, and may be seated until then.
-    std::uint32_t seated_for = 0;  ///< The last attempt for which that was tried.
-    bool seating = false;          ///< `reset` only moves a seat to a better place.
-    Time spread_at{};              ///< When to look for such a place again.
-    Time home_at{};                ///< And for a move towards its home.
-    Time started_at{};             ///< Of `reset`,
-    std::size_t versions = 0;      ///< and about how many it goes through.
+    Time told_at{};                   ///< That the shard has ended.
+    Time seating_until{};             ///< A first writer has come, and may be seated until then.
+    std::uint32_t seated_for = 0;     ///< The last attempt for which that was tried.
+    bool seating = false;             ///< `reset` only moves a seat to a better place.
+    Time spread_at{};                 ///< When to look for such a place again.
+    Time home_at{};                   ///< And for a move towards its home.
+    Time started_at{};                ///< Of `reset`,
+    std::size_t versions = 0;         ///< and about how many it goes through.
+    std::map<NodeId, int> call_offs;  ///< As in Replacement, since a seat last moved.
     Generation highest_refusal{};
     Time rival_heard_at{};         ///< By the keepers that refused.
     std::unique_ptr<Reset> reset;  ///< Stays while its generation is open.

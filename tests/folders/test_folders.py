@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import sys
 import tempfile
 import unittest
@@ -66,6 +67,20 @@ class Folders(UserTest):
             run(FDSM, "cluster", "up", *options, "--dir", self.dir, env=large_blocks)
             self.assertTrue(json.loads(self.status("--json"))["healthy"])
             run(FDSM, "cluster", "down", "--dir", self.dir)
+
+    def test_doctor_checks_the_disk_that_any_nodes_data_is_linked_to(self) -> None:
+        with cluster(self.dir, nodes=5):
+            pass
+        data = self.dir / "node-3" / "data"
+        data.symlink_to(shutil.move(data, self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))))
+        self.refused(f"a synced write in {data} takes", "doctor", "--dir", self.dir)
+
+    def test_status_names_a_failed_disk_and_a_silent_host_after_their_seats_have_moved(self) -> None:
+        with cluster(self.dir, nodes=7):
+            shutil.rmtree(self.dir / "node-5" / "data")
+            run(FDSM, "cluster", "down", "--dir", self.dir, "--node", 6)
+            status = json.loads(self.status("--json"))
+        self.assertEqual((list(status["disk_troubles"]), status["silent"]), (["5"], [6]))
 
     def five_hosts(self, env: dict[str, str] | None) -> str:
         prefix = own_subnet()

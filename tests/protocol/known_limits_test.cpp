@@ -1,22 +1,37 @@
-// Keepers' losses after which a shard waits, as the known limits in docs/guarantees.md say.
+// Keepers' losses after which a shard waits, and why going on would be wrong.
+#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
 namespace {
 
-// The absent two and the third keeper's disk may be the three that had the last save.
-TEST(KnownLimits, AfterAPowerCutAShardWaitsForAllFiveKeepers) {
+TEST(KnownLimits, AfterAPowerCutFourKeepersServe) {
   Story story{5};
   const std::vector<NodeId> keepers = story.keepers();
   ASSERT_TRUE(story.write(keepers[0], 7));
   for (const NodeId keeper : keepers) story.host(keeper).crash();
   for (const NodeId keeper : std::span{keepers}.first(4)) story.host(keeper).start();
-  EXPECT_EQ(story.read(keepers[0], 60s), std::nullopt);
+  KNOWN_ISSUE("power-cut-waits-for-fifth", story.read(keepers[0], 60s).has_value());
   story.host(keepers[4]).start();
   EXPECT_EQ(story.read(keepers[0], 10s), 7U);
 }
 
-TEST(KnownLimits, ACheckpointWaitsForAnUnusedShard) {
+// To the four, this is the story above.
+TEST(KnownLimits, AfterAPowerCutTheFifthKeeperMayHaveTheOnlyCopyOfTheLastWrite) {
+  Story story{6};
+  const std::vector<NodeId> keepers = story.keepers();
+  ASSERT_TRUE(story.write(keepers[0], 7));
+  const std::array backups{story.host(keepers[0]).disk().back_up(), story.host(keepers[1]).disk().back_up()};
+  story.write_only_to({keepers[0], keepers[1], keepers[4]}, 8);
+  for (const NodeId keeper : keepers) story.host(keeper).crash();
+  for (const std::size_t seat : {0, 1}) story.host(keepers[seat]).disk().put_back(backups.at(seat));
+  for (const NodeId keeper : std::span{keepers}.first(4)) story.host(keeper).start();
+  EXPECT_EQ(story.read(keepers[0], 60s), std::nullopt);
+  story.host(keepers[4]).start();
+  EXPECT_EQ(story.read(keepers[0], 10s), 8U);
+}
+
+TEST(KnownLimits, ACheckpointDoesWithoutAnUnusedShard) {
   Story story{20, 1, 2};
   const std::vector<NodeId> unused = [&] {
     std::vector<NodeId> nodes;
@@ -28,7 +43,7 @@ TEST(KnownLimits, ACheckpointWaitsForAnUnusedShard) {
   for (const NodeId keeper : std::span{unused}.first(3)) story.pause(keeper);
   ASSERT_TRUE(story.write(story.keepers()[0], 7));
   const Pending<Answer> second = story.begin(process.call(checkpoint(2)));
-  EXPECT_EQ(story.outcome(second, 60s), std::nullopt);
+  KNOWN_ISSUE("checkpoint-waits-for-unused-shard", story.outcome(second, 60s).has_value());
   for (const NodeId keeper : std::span{unused}.first(3)) story.host(keeper).resume();
   EXPECT_EQ(story.outcome(second, 20s), Outcome::ok);
 }

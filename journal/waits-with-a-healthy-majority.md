@@ -1,0 +1,37 @@
+# Four waits beside three healthy keepers
+
+Each of these waits although three of a shard's keepers work. For each there is a second history, which those keepers cannot tell from the first,
+and in which going on loses an acknowledged write. Every such history stays within the promise that two disks may be lost or go back in time. So the waits stay, as known issues.
+
+The keepers are A to E. A replacement puts N in the place of E.
+
+## After a power cut, four wait for the fifth
+
+A write is saved on A, B and E. All lose power, and A and B come back with older disks. A to D now hold exactly what they would if the write had never been made.
+`KnownLimits.AfterAPowerCutTheFifthKeeperMayHaveTheOnlyCopyOfTheLastWrite` tells that story, and the planted bug `cold-reset-by-four` goes on.
+
+Four would be enough if every save went to four keepers, but then two dead hosts would stop all writes. They would also be enough if no disk ever went back in time, which no keeper can check.
+
+## A checkpoint waits for a shard that nobody uses
+
+Three of its keepers are silent. They may be cut off and not stopped, and then they serve a writer on their side, who has not heard of the checkpoint.
+A write made after the checkpoint has returned would be part of it, and would survive a restore. `KnownLimits.ACheckpointHasNoLaterWriteOfKeepersThatWereCutOff` tells that story.
+
+A list of the shards in use would settle it, but then the first write to any shard would wait for the keepers of that list. That only moves the wait.
+
+## A replacement is cut short, and three of the six are out of reach
+
+- C, D and N are left, and no opening has reached N. The record may never have been chosen, and A, B and E may be serving the old set.
+- A, C and E are left, and A and C have the record. With B as steward it may have been chosen and opened, and B, D and N may be serving the new set.
+
+The two sets have majorities with no host in common, so one of the two sides must wait, and neither knows what the other has heard.
+
+## Disks hang once the record has gone out
+
+A is the steward, and C, D and N hang. A knows that it has not opened the new set, so it could take the old one up again with B and E. That much is safe while nobody restarts.
+
+But the record may be on the disks of C, D and N. Let A, B and E save a write, and then let a power cut cost A and B their disks, while E stays away.
+A, B, C, D and N are the five of the newest record that anybody has, three of them are intact, and they open the shard without the write.
+
+That could be closed by storing each opening, and having five keepers with an unopened record wait for the one that left. It trades this wait for another after a power cut,
+and adds a sync to every replacement. It was not built.
