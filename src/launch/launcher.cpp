@@ -568,7 +568,6 @@ void Launcher::take_leave() {
       (all_departed_ == false || record_.launchers.count() < hosts_.size()))
     whereabouts_.note_end(site_,
                           {run_, record_.state == State::finished ? 0 : std::max<int>(record_.status, 1)});
-  if (record_.run != 0) whereabouts_.note_leave(site_);
   if ((run_ != 0 || connection_ != nullptr) && hosts_.size() > 1 &&
       (situation_.up & ~situation_.adopted).any())
     std::this_thread::sleep_for(run_ != 0 ? time_to_linger : time_to_share_refusal);

@@ -12,13 +12,19 @@ namespace {
 // all the same, if three retired hosts keep them.
 constexpr int leases_without_service = 15;
 
+std::uint64_t visits_to(const Site& site) {
+  std::uint64_t most = 0;
+  for (const auto& [node, report] : reports_from(site, site.nodes)) most = std::max(most, report.visits);
+  return most;
+}
+
 }  // namespace
 
-bool keep_until_relieved(Supervisor& supervisor, const Whereabouts& whereabouts, Duration patience) {
+bool keep_until_relieved(Supervisor& supervisor, Duration patience) {
   const Site& site = supervisor.site();
   const ClusterConfig& config = site.config;
   const Duration grace = leases_without_service * config.lease;
-  std::string last_leave = whereabouts.last_leave(site);
+  std::uint64_t known_visits = supervisor.situation().adopted.any() ? visits_to(site) : 0;
   say("{} is retired, so it takes no ranks. Its nodes run until their pages have moved", site.address());
   Link link{supervisor};
   for (Time deadline = boot_time() + patience; boot_time() < deadline;) {
@@ -32,9 +38,9 @@ bool keep_until_relieved(Supervisor& supervisor, const Whereabouts& whereabouts,
       if (health->serving == health->shards) deadline = boot_time() + grace;
     }
     // The others may have come and gone between two looks.
-    if (std::string leave = whereabouts.last_leave(site);
-        leave != last_leave && reports_from(site, working_hosts(config)).empty()) {
-      last_leave = std::move(leave);
+    if (const std::uint64_t visits = visits_to(site);
+        visits >= known_visits + quorum && reports_from(site, working_hosts(config)).empty()) {
+      known_visits = visits;
       deadline = std::min(deadline, boot_time() + grace);
     }
     supervisor.wakeup().await(seen, config.lease / 4);

@@ -71,7 +71,7 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   const auto supervisor = Supervisor::start(site, program, !options.keep_nodes_down, **guardian);
   FDSM_TRY(supervisor);
   if (std::ranges::count(working_hosts(site.config), site.host()) == 0) {
-    return fail(keep_until_relieved(**supervisor, whereabouts, options.limits.give_up_after)
+    return fail(keep_until_relieved(**supervisor, options.limits.give_up_after)
                     ? "the cluster no longer needs this host"
                     : "the cluster may still need this host; start it with the others until `fdsm status` "
                       "says healthy");

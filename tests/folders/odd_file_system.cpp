@@ -6,6 +6,7 @@
 //   ODD_LOCK_HOST locks of whole files reach only processes with the same number, as with `localflock`
 //   ODD_ALIGNMENT direct writes must be aligned to so many bytes
 //   ODD_STALL     fdatasync waits while a file of that name exists
+//   ODD_FROZEN    and so do rename and unlink
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/file.h>
@@ -14,6 +15,7 @@
 
 #include <cerrno>
 #include <cstdarg>
+#include <cstdio>
 #include <cstdlib>
 #include <string_view>
 
@@ -63,8 +65,27 @@ extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
   return reinterpret_cast<decltype(&pwrite)>(::dlsym(RTLD_NEXT, "pwrite"))(fd, buf, n, offset);
 }
 
+namespace {
+
+void wait_while_there(const char* variable) {
+  const char* file = std::getenv(variable);
+  while (file != nullptr && ::access(file, F_OK) == 0) ::usleep(10'000);
+}
+
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int rename(const char* from, const char* to) noexcept {
+  wait_while_there("ODD_FROZEN");
+  return ::renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+
+extern "C" int unlink(const char* name) noexcept {
+  wait_while_there("ODD_FROZEN");
+  return ::unlinkat(AT_FDCWD, name, 0);
+}
+
 extern "C" int fdatasync(int fildes) {
-  const char* stall = std::getenv("ODD_STALL");
-  while (stall != nullptr && ::access(stall, F_OK) == 0) ::usleep(10'000);
+  wait_while_there("ODD_STALL");
   return reinterpret_cast<decltype(&fdatasync)>(::dlsym(RTLD_NEXT, "fdatasync"))(fildes);
 }

@@ -1,6 +1,5 @@
 """`fdsm run` on a host that is retired, and whose nodes still keep pages."""
 
-import contextlib
 import os
 import signal
 import subprocess
@@ -52,7 +51,7 @@ class Retired(HostsTest):
         for host in hosts[5:]:
             self.assertRegex(host.finish()[1], "(no longer needs|may still need) this host")
 
-    def stays_after_a_missed_visit(self, shared_notes: bool) -> bool:
+    def test_nor_does_one_stay_that_has_missed_the_others_visit_and_gets_no_note(self) -> None:
         self.list_hosts(6)
         self.stop_file.touch()
         self.finish(*[self.launch(host, 2) for host in range(6)])
@@ -63,18 +62,10 @@ class Retired(HostsTest):
         retired.process.send_signal(signal.SIGSTOP)
         others = [self.launch(host, 2, "--resume") for host in range(5)]
         self.finish(*others)
-        for note in [] if shared_notes else self.folder.glob(".fdsm-*"):
+        for note in self.folder.glob(".fdsm-*"):
             note.unlink()
         retired.process.send_signal(signal.SIGCONT)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            retired.process.wait(25)
-        return retired.process.poll() is None
-
-    def test_nor_does_one_stay_that_has_missed_the_others_short_visit(self) -> None:
-        self.assertFalse(self.stays_after_a_missed_visit(shared_notes=True))
-
-    def test_but_where_hosts_share_no_folder_for_notes_it_goes_on_waiting(self) -> None:
-        self.assertTrue(self.stays_after_a_missed_visit(shared_notes=False))
+        eventually(lambda: retired.process.poll() is not None, "the retired host left")
 
 
 if __name__ == "__main__":

@@ -16,4 +16,10 @@
   waits, and no working host answers, that shortens its wait as service does.
 - **Test:** `launch.retired`: `test_nor_does_one_stay_that_has_missed_the_others_short_visit`.
 - **Cost:** A small file, which a retired host reads four times in a lease.
-- **Left:** `retired-host-stays`, where hosts share no folder for notes.
+
+## It still stayed where hosts share no folder
+
+- **Cause:** The note never reached it. Nor was one written if the others' command was refused.
+- **Fix:** The note is gone. The retired host's own node counts the starts of working nodes that it hears. Three more of those, with no working host answering now, are a visit.
+- **Test:** `launch.retired`: `test_nor_does_one_stay_that_has_missed_the_others_visit_and_gets_no_note`.
+- **Cost:** One comparison for each batch that a node receives, and a field in its report.

@@ -219,13 +219,6 @@ std::optional<Whereabouts::RunEnd> Whereabouts::noted_end(const Site& site) cons
   return note >> job >> end.run >> end.status && job == job_ ? std::optional{end} : std::nullopt;
 }
 
-void Whereabouts::note_leave(const Site& site) const {
-  if (std::ranges::any_of(site.config.hosts, &HostConfig::retired))
-    write_note(leave_note(site), fmt::format("{:x}\n", std::random_device{}()));
-}
-
-std::string Whereabouts::last_leave(const Site& site) const { return read_note(leave_note(site)); }
-
 fs::path Whereabouts::path_of(std::string_view kind, std::uint64_t id) const {
   return place_.empty() ? fs::path{} : place_ / fmt::format(".fdsm-{}-{:016x}", kind, id);
 }

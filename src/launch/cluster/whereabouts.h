@@ -42,11 +42,6 @@ class Whereabouts {
   /// If it was of this job.
   [[nodiscard]] std::optional<RunEnd> noted_end(const Site& site) const;
 
-  /// For retired hosts, if there are any: a launcher that the cluster has served is leaving.
-  void note_leave(const Site& site) const;
-  /// It changes with each such leave.
-  [[nodiscard]] std::string last_leave(const Site& site) const;
-
  private:
   struct Unfinished {
     std::string hosts;
@@ -70,7 +65,6 @@ class Whereabouts {
   /// As LastRun names them.
   [[nodiscard]] std::string hosts_of(const Site& site) const;
   [[nodiscard]] Path end_note(const Site& site) const { return path_of("finished", site.config.id); }
-  [[nodiscard]] Path leave_note(const Site& site) const { return path_of("left", site.config.id); }
   [[nodiscard]] Path visitors_note() const { return place_ / ".fdsm-visitors"; }
 
   const Order& order_;

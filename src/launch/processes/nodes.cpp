@@ -205,6 +205,16 @@ bool let_save_and_stop(std::vector<Leaver>& leavers, std::span<const NodeId> nod
 
 }  // namespace
 
+void NodeGroup::end_unreachable() const {
+  for (const auto& [id, node] : nodes_) {
+    const std::filesystem::path socket = site_.folder.socket(id);
+    if (node.state != State::up || !node.process || ::access(socket.c_str(), F_OK) == 0) continue;
+    say("{}, so node {} is ended", fail_errno("no rank can reach " + socket.string()).value().message,
+        raw(id));
+    node.process->signal(SIGKILL);
+  }
+}
+
 void NodeGroup::ask_to_stay() const {
   for (const auto& [id, node] : nodes_) {
     if (node.process && !node.adopted) node.process->signal(stay_signal);

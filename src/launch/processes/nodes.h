@@ -30,6 +30,8 @@ class NodeGroup {
   /// Keeps the rank's node on its ranks' shares of the cores, and returns this one's.
   /// Nodes that outlive the job are left alone.
   std::optional<cpu_set_t> bind(std::span<const NodeId> placement, std::uint32_t rank);
+  /// Ends those whose sockets have gone, as with their disk. Every attempt would fail there.
+  void end_unreachable() const;
   /// From now on only we stop the nodes that we started.
   void ask_to_stay() const;
   /// Stops the nodes that were not meant to stay, and lets go of the others.

@@ -10,11 +10,16 @@ namespace fdsm::launch {
 namespace {
 
 // Whole or not at all, but not synced: a pid means nothing after a power cut.
-Result<> write_pid(const std::filesystem::path& file, int pid) {
+void write_pid(const std::filesystem::path& file, int pid) {
   const std::string draft = fmt::format("{}.{}", file.string(), pid);
-  ::dprintf(Fd{::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)}.get(), "%d\n", pid);
-  if (::rename(draft.c_str(), file.c_str()) != 0) return fail_errno("cannot write " + file.string());
-  return {};
+  const Fd opened{::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)};
+  if (::dprintf(opened.get(), "%d\n", pid) < 0 || ::rename(draft.c_str(), file.c_str()) != 0)
+    ::unlink(draft.c_str());
+}
+
+// In a shared folder the file may be from the host that has taken the rank over.
+void remove_pid(const std::filesystem::path& file, int pid) {
+  if (read_file(file).value_or("") == fmt::format("{}\n", pid)) ::unlink(file.c_str());
 }
 
 }  // namespace
@@ -60,7 +65,8 @@ Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, const RankInpu
   const Process& process =
       ranks_.emplace(rank, Rank{std::move(*started), node, std::move(streams)}).first->second.process;
   FDSM_TRY(poller_.watch(process.fd(), EPOLLIN, [this, rank](auto) { bury(rank); }));
-  return write_pid(pid_file(rank), process.pid());
+  errands_.run(std::to_string(process.pid()), std::bind_front(write_pid, pid_file(rank), process.pid()));
+  return {};
 }
 
 Result<Process> start_stand_in(std::vector<std::string> environment, bool detached) {
@@ -106,10 +112,8 @@ void RankGroup::bury(std::uint32_t rank) {
   poller_.forget(dead.process.fd());
   dead.process.signal_group(SIGKILL);  // Before the reaping, while the group's number is still taken.
   guardian_.forget(dead.process.pid());
-  // In a shared folder the file may be from the host that has taken the rank over.
-  if (read_file(pid_file(rank)).value_or("") == fmt::format("{}\n", dead.process.pid())) {
-    ::unlink(pid_file(rank).c_str());
-  }
+  errands_.run(std::to_string(dead.process.pid()),
+               std::bind_front(remove_pid, pid_file(rank), dead.process.pid()));
   const bool was_wrapper = dead.process.was_wrapper();
   const Exit exit = dead.process.reap().value_or(Exit{.signal = SIGKILL});
   exits_.push_back({rank, dead.node, exit, was_wrapper});

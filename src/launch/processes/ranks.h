@@ -7,6 +7,7 @@
 #include "job/participant.h"
 #include "launch/processes/guardian.h"
 #include "launch/processes/labelled_output.h"
+#include "launch/reports/errands.h"
 
 namespace fdsm::launch {
 
@@ -80,6 +81,7 @@ class RankGroup {
   ClusterFolder folder_;
   Poller& poller_;
   Guardian& guardian_;
+  Errands errands_;
   int output_error_ = 0;
   std::map<std::uint32_t, Rank> ranks_;
   std::vector<Process> stand_ins_;

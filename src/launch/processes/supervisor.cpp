@@ -120,6 +120,7 @@ Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& 
     ranks_.kill_all();
     ranks_.forget_exits();
     for (const NodeId node : site_.nodes) deaths_before_ranks_[node] = nodes_.deaths(node);
+    nodes_.end_unreachable();
     for (ticket.rank = 0; ticket.rank < placement.size() && result && stop_signal_ == 0; ++ticket.rank) {
       const NodeId node = placement[ticket.rank];
       if (!deaths_before_ranks_.contains(node)) continue;

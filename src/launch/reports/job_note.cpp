@@ -76,18 +76,20 @@ void JobNote::read(const Site& site, NodeId writer) {
   for (const RankProgress& rank : note.ranks) learn(rank);
 }
 
-void JobNote::write(const Site& site, NodeId writer) const {
+void JobNote::write(const Site& site, NodeId writer, Errands& errands) const {
   StoredJobNote stored{site.config.id, job::bytes_of(job::encode(record))};
   if (commits.contains(record.checkpoint)) stored.committed_at = commits.at(record.checkpoint);
   for (const auto& [number, rank] : ranks) stored.ranks.push_back(rank);
-  wire::Buffer bytes;
-  wire::encode(stored, bytes);
   const std::string path = job_note_of(site, writer);
-  std::string draft = path + ".XXXXXX";
-  const Fd file{::mkostemp(draft.data(), O_CLOEXEC)};
-  if (file && (::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
-               ::rename(draft.c_str(), path.c_str()) != 0))
-    ::unlink(draft.c_str());
+  errands.run(path, [path, stored = std::move(stored)] {
+    wire::Buffer bytes;
+    wire::encode(stored, bytes);
+    std::string draft = path + ".XXXXXX";
+    const Fd file{::mkostemp(draft.data(), O_CLOEXEC)};
+    if (file && (::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
+                 ::rename(draft.c_str(), path.c_str()) != 0))
+      ::unlink(draft.c_str());
+  });
 }
 
 JobNote notes_in(const Site& site) {

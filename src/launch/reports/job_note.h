@@ -5,6 +5,7 @@
 
 #include "core/profile.h"
 #include "launch/cluster/site.h"
+#include "launch/reports/errands.h"
 #include "record/record.h"
 
 namespace fdsm::launch {
@@ -33,7 +34,7 @@ struct JobNote {
   /// Adds what the launcher of that node has left, unless that is damaged or of another cluster.
   void read(const Site& site, NodeId writer);
   /// No job depends on it, so it is not synced, and may fail.
-  void write(const Site& site, NodeId writer) const;
+  void write(const Site& site, NodeId writer, Errands& errands) const;
 };
 
 /// All that the folder has, in one.

@@ -57,7 +57,7 @@ void JobWatch::finish(const job::JobRecord& record, bool leads) {
   adopt(record);
   note_.learn(
       progress_on(site_, leads ? nodes_with_ranks() : nodes_with_ranks() & own_nodes_, patience_at_the_end));
-  note_.write(site_, job::members(own_nodes_).front());
+  note_.write(site_, job::members(own_nodes_).front(), errands_);
 }
 
 bool JobWatch::wants_move() {
@@ -92,7 +92,7 @@ void JobWatch::watch(const std::stop_token& dismissed) {
     } else {
       continue;
     }
-    note_.write(site_, job::members(own_nodes_).front());
+    note_.write(site_, job::members(own_nodes_).front(), errands_);
   }
 }
 

@@ -40,6 +40,7 @@ class JobWatch {
 
   // For the thread.
   JobNote note_;
+  Errands errands_;
   Stragglers stragglers_;
   std::map<std::pair<std::string, bool>, Time> told_at_;  ///< By host, and whether it was starved.
 
