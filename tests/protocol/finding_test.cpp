@@ -196,11 +196,13 @@ TEST(Finding, ABlankDiskThatWasOfferedASeatDoesNotPassForTheOneThatHadAnEarlierS
   ASSERT_TRUE(story.write(first[0], 8));
 
   bool sealed = false;
-  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+  story.lose([&](NodeId from, NodeId, const Batch& batch) {
     sealed = sealed || (from == first[4] && carries<msg::Sealed>(batch));
-    return sealed || (to == first[4] && carries<msg::Open>(batch));
+    return sealed;
   });
   story.host(successor).crash();
+  // Or it would store its farewell before the offer came.
+  story.wait(story.cluster().settings().replace_after);
   story.host(first[4]).start();
   ASSERT_TRUE(story.wait_until([&] { return sealed; }, 60s));
   for (const NodeId keeper : first) story.host(keeper).crash();
@@ -208,7 +210,9 @@ TEST(Finding, ABlankDiskThatWasOfferedASeatDoesNotPassForTheOneThatHadAnEarlierS
   for (const std::size_t seat : {0, 1}) story.host(first[seat]).disk().put_back(backups.at(seat));
   for (const std::size_t seat : {2, 3}) story.host(first[seat]).disk().wipe();
   for (const NodeId keeper : first) story.host(keeper).start();
-  EXPECT_EQ(story.read(first[0], 20s), std::nullopt);
+  Process& reader = story.attach(first[0]);
+  reader.checks_refusals = true;
+  EXPECT_EQ(story.outcome(reader.read(Story::word.page), 20s), Outcome::unavailable);
 }
 
 TEST(Finding, AKeeperThatWasReplacedWhileAwayStoresThatAndDropsItsPages) {
