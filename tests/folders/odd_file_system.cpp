@@ -6,7 +6,7 @@
 //   ODD_LOCK_HOST locks of whole files reach only processes with the same number, as with `localflock`
 //   ODD_ALIGNMENT direct writes must be aligned to so many bytes
 //   ODD_STALL     fdatasync waits while a file of that name exists
-//   ODD_FROZEN    and so do rename and unlink
+//   ODD_FROZEN    and so do rename and unlink, in ODD_FOLDER
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/file.h>
@@ -19,10 +19,23 @@
 #include <cstdlib>
 #include <string_view>
 
+namespace {
+
+bool is_odd(std::string_view path) {
+  const char* folder = std::getenv("ODD_FOLDER");
+  return folder == nullptr || path.starts_with(folder);
+}
+
+void wait_while_there(const char* variable) {
+  const char* file = std::getenv(variable);
+  while (file != nullptr && ::access(file, F_OK) == 0) ::usleep(10'000);
+}
+
+}  // namespace
+
 extern "C" int statfs(const char* file, struct statfs* buf) {
   const int result = reinterpret_cast<decltype(&statfs)>(::dlsym(RTLD_NEXT, "statfs"))(file, buf);
-  const char* folder = std::getenv("ODD_FOLDER");
-  if (folder != nullptr && !std::string_view{file}.starts_with(folder)) return result;
+  if (!is_odd(file)) return result;
   if (const char* type = std::getenv("ODD_TYPE")) buf->f_type = std::strtol(type, nullptr, 10);
   return result;
 }
@@ -65,23 +78,14 @@ extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
   return reinterpret_cast<decltype(&pwrite)>(::dlsym(RTLD_NEXT, "pwrite"))(fd, buf, n, offset);
 }
 
-namespace {
-
-void wait_while_there(const char* variable) {
-  const char* file = std::getenv(variable);
-  while (file != nullptr && ::access(file, F_OK) == 0) ::usleep(10'000);
-}
-
-}  // namespace
-
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int rename(const char* from, const char* to) noexcept {
-  wait_while_there("ODD_FROZEN");
+  if (is_odd(from)) wait_while_there("ODD_FROZEN");
   return ::renameat(AT_FDCWD, from, AT_FDCWD, to);
 }
 
 extern "C" int unlink(const char* name) noexcept {
-  wait_while_there("ODD_FROZEN");
+  if (is_odd(name)) wait_while_there("ODD_FROZEN");
   return ::unlinkat(AT_FDCWD, name, 0);
 }
 

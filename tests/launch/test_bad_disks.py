@@ -25,7 +25,7 @@ class BadDisks(HostsTest):
         self.list_hosts(6)
         hung = self.folder / "hung"
         odd = {"LD_PRELOAD": str(BUILD / "lib/libtest-odd-file-system.so"),
-               "ODD_STALL": str(hung), "ODD_FROZEN": str(hung)}
+               "ODD_STALL": str(hung), "ODD_FROZEN": str(hung), "ODD_FOLDER": str(self.dir_of(2))}
         hosts = []
         for host in range(6):
             with mock.patch.dict(os.environ, odd if host == 2 else {}):
