@@ -1,5 +1,7 @@
 # Four waits beside three healthy keepers
 
+Status: current.
+
 Each of these waits although three of a shard's keepers work. For each there is a second history, which those keepers cannot tell from the first,
 and in which going on loses an acknowledged write. Every such history stays within the promise that two disks may be lost or go back in time. So the waits stay, as known issues.
 
