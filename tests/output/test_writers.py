@@ -1,11 +1,16 @@
 """Keeping a file does its writers no harm, and lets none of them harm the file."""
 
+import contextlib
 import os
+import re
+import signal
 import struct
+import time
 import unittest
 
 from models import ModelTest, python
-from user import attempt, run
+from jobs import node_pid
+from user import Background, attempt, run
 
 IN_TURN = """
     use fdsm
@@ -105,17 +110,26 @@ class Writers(ModelTest):
               if (count > 2) CHECK(fdsm_map(dsm, &base) == FDSM_OK);
               if (count > 1) CHECK(fdsm_detach(dsm) == FDSM_OK);
               if (!first_time()) return 0;
-              char waker[200];
-              sprintf(waker, "all=\\"$LAUNCHER $(cat c/node-*/pid)\\"; kill -STOP $all; kill -CONT %d; "
-                             "(sleep 4; kill -KILL %d; kill -CONT $all) &", own_node(), getpid());
-              CHECK(system(waker) == 0);
-              for (int i = 0; i < 25; i++) usleep(100000);
+              printf("%d waits on %d\\n", getpid(), own_node()), fflush(stdout);
+              while (access("go", F_OK) != 0) usleep(10000);
               fclose(fopen("log", "a")), pause();
             }""")
         for words in [], ["detached"], ["detached", "mapped"]:
-            self.remove("died")
-            launcher = "sh", "-c", 'LAUNCHER=$$ exec "$@"', "sh", *self.launcher("--fresh")
-            run(*launcher, *model, *words, cwd=self.folder)
+            self.remove("died", "go")
+            with Background(*self.launcher("--fresh"), *model, *words, cwd=self.folder) as job:
+                job.await_line("waits on")
+                rank, node = map(int, re.search(r"(\d+) waits on (\d+)", job.output).groups())
+                others = {job.process.pid, *(node_pid(self.folder / "c", n) for n in range(5))} - {node}
+                for pid in others:
+                    os.kill(pid, signal.SIGSTOP)
+                time.sleep(2.5)  # Two leases.
+                (self.folder / "go").touch()
+                time.sleep(0.3)
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(rank, signal.SIGKILL)
+                for pid in others:
+                    os.kill(pid, signal.SIGCONT)
+                self.assertEqual(job.finish()[0], 0, job.output)
             self.assertFalse((self.folder / "log").exists(), words)
 
     def test_a_log_that_is_the_jobs_output_is_kept_unless_the_launcher_relays_it(self):
