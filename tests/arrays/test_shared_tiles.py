@@ -2,6 +2,7 @@
 
 import textwrap
 
+from known_issue import known_issue
 from test_tiles import TileTest
 
 TURNS = """
@@ -94,3 +95,25 @@ class SharedTiles(TileTest):
                 first.set_timeout(None)
             in_worker(work)
         """)
+
+    def test_only_one_rank_uses_the_newer_opening(self):
+        self.turns("""
+            def work(first):
+                steps(older := open_on(first), 2)
+                newer = open_on(second := fdsm.attach())
+                first.barrier()
+                for handle in first, second:
+                    handle.set_timeout(3)
+                try:
+                    steps(newer if rank == 0 else older, 1)
+                except fdsm.Unknown:
+                    open("timed out", "w").close()
+                for handle in first, second:
+                    handle.set_timeout(None)
+                open(f"done {rank}", "w").close()
+                while not all(os.path.exists(f"done {other}") for other in range(3)):
+                    time.sleep(0.01)
+            in_worker(work)
+        """)
+        with known_issue("mixed-openings-hang-refresh"):
+            self.assertFalse((self.folder / "timed out").exists(), "the refresh timed out")

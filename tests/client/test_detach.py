@@ -9,6 +9,7 @@ import unittest
 from pathlib import Path
 
 import fdsm
+from known_issue import known_issue
 from user import FDSM, UserTest, cluster, run, socket_of
 
 PROGRAM = """
@@ -183,6 +184,12 @@ class Detach(UserTest):
                 self.assertEqual(self.answer(moved), "fenced confirmed")
         steps = "attach fork close exec reset-limit pause attach sync"
         self.assertEqual(self.answer(steps, restart), "fenced")
+
+    def test_or_both(self) -> None:
+        answer = self.answer("store close exec reset-limit lose-link pause move attach sync")
+        self.assertIn(answer, ("fenced", "confirmed"))
+        with known_issue("exec-loses-family"):
+            self.assertEqual(answer, "fenced")
 
     def test_unless_it_answers_for_nobody(self) -> None:
         for steps in "attach leave", "store in-child", "attach fork leave":

@@ -4,6 +4,7 @@ import sys
 from multiprocessing.connection import Listener
 
 import fdsm
+from known_issue import known_issue
 from user import FDSM, Background, UserTest, cluster, run, socket_of
 
 PLACE = 1 << 20
@@ -20,6 +21,8 @@ if os.fork() != 0:
     block.map()[{PLACE}] = 42
     if ending == "detaches":
         block.close()
+    if ending == "syncs":
+        block.sync()
     os.kill(os.getpid(), signal.SIGKILL)
 os.setsid()
 for stream in range(3):
@@ -70,3 +73,8 @@ class Orphans(UserTest):
 
     def test_a_rank_that_has_detached_leaves_its_child_nothing_to_answer_for(self):
         self.assertTrue(self.confirms_undone_store("cleared", "--lending", "detaches"))
+
+    def test_nor_does_one_that_has_synced(self):
+        goes_on = self.confirms_undone_store("cleared", "--lending", "syncs")
+        with known_issue("orphan-fenced-for-synced-stores"):
+            self.assertTrue(goes_on)
