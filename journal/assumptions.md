@@ -59,8 +59,12 @@ For each row but the last two, the fix was disabled again and the test seen to f
 
 - `mremap` of the block, pinned buffers, signals blocked by raw system calls, and for up to a second threads that glibc
   starts itself, can still give a stale or wrong load. [api.md](../docs/api.md) says so. No setting affects them.
+  Status: glibc's threads are [covered](spare-timers.md). Raw calls are [partly contained](containing-raw-calls.md), and the rest are [known issues](../README.md#known-issues).
 - A node that is cut off for a whole lease, together with three keepers of a shard that it writes, does not hear of a
   checkpoint that is taken while others may write. Its writes in that time count as part of the checkpoint.
+  Status: [fixed](jobs.md), at the cost of [a wait for every shard](waits-with-a-healthy-majority.md#a-checkpoint-waits-for-a-shard-that-nobody-uses).
 - A cluster across hosts derives its id from its key, hosts and settings. A data folder kept from an earlier cluster
   with all three the same is taken for this one's.
+  Status: [fixed](jobs.md). Half of the id is now drawn.
 - Where shards and locks are placed is part of the stored format, but no test pins it.
+  Status: fixed. [`StoredFormat.*`](../tests/protocol/format_test.cpp) pin it.

@@ -1,5 +1,7 @@
 # A job resumed although its input had changed
 
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md): inputs are no longer watched, compared or relayed.
+
 - **Found by:** The project's own list of limits; an independent test of the operator's tools showed the cases of standard input.
 - **How it showed:** Status 0 and bits that no whole run gives, after a change to a file that the program opens, to a standard input
   beyond 64 MB or from a slow pipe, or to any standard input under `fdsm join`.

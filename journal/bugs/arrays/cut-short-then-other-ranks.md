@@ -1,5 +1,7 @@
 # A job that was stopped in a rearrangement could not go on with other ranks
 
+Status: replaced by [job-record-state-machine.md](../../job-record-state-machine.md).
+
 - **Found by:** an independent test of the library and the bindings.
 - **How it showed:** The job opened its tile before `fdsm_restore`. Resumed with another rank count, it was refused because the array
   "is being cut", and after that so was the first command.

@@ -1,5 +1,7 @@
 # A restarted rank found `<(command)` used up
 
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md): inputs are no longer watched, compared or relayed.
+
 - **Found by:** An independent test of the operator's tools.
 - **How it showed:** `fdsm run -- ./model <(sed ... template)`, with one rank killed, ended with status 0 and other bits. So did a
   resume with another template.

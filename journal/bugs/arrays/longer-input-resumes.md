@@ -1,5 +1,7 @@
 # A job resumed with more standard input than it had
 
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md): inputs are no longer watched, compared or relayed.
+
 - **Found by:** An independent test of the operator's tools.
 - **How it showed:** A job that had read an empty input resumed with a file, and `fdsm join` resumed with lines appended to its
   input, or with any other file if the program opened `/dev/stdin`. Each ended with status 0 and other bits. So did a long pipe

@@ -1,5 +1,7 @@
 # A file that stayed mapped was not seen as an input
 
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md): inputs are no longer watched, compared or relayed.
+
 - **Found by:** An independent test of the operator's tools.
 - **How it showed:** A job that read its input through `mmap` resumed after that had changed, and ended with status 0 and other
   bits.

@@ -1,5 +1,7 @@
 # A job's own output was taken for a changed input
 
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md): inputs are no longer watched, compared or relayed.
+
 - **Found by:** An independent test of the launcher.
 - **How it showed:** The launcher was killed just after the job's first write to a file that it had read. The same command then asked for `--resume`, which 0.2.0 did not.
 - **Cause:** The launcher takes such a file off the list of inputs at its next look, up to 0.1 s later.

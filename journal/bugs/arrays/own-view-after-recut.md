@@ -1,4 +1,6 @@
-# A process's own second opening turned its first tile into other cells (narrowed)
+# A process's own second opening turned its first tile into other cells
+
+Status: replaced by [views-are-released-before-a-recut.md](../../views-are-released-before-a-recut.md).
 
 **Found by** an independent test of the clients.
 

@@ -1,5 +1,7 @@
 # A restarted rank read tiles as a plain array
 
+Status: fixed. The part that was open, between runs, is replaced by [job-record-state-machine.md](../../job-record-state-machine.md).
+
 - **Found by:** An independent test of the library and bindings.
 - **How it showed:** A job read a loaded array before its restore and tiled it afterwards. After a kill, the next attempt read the cells in the tiles' order, and the job ended with status 0 and a wrong result.
 - **Cause:** [An earlier fix](plain-then-tiled.md) handed out the array on trust that the coming restore would make it plain. Nothing kept the rank from loading before that.

@@ -1,5 +1,7 @@
 # The root of a broadcast undid other ranks' stores, in Python and Fortran
 
+Status: fixed. Components, which were still copied, are now refused: see [fortran-arguments-are-never-copied.md](../../fortran-arguments-are-never-copied.md).
+
 **Found by** an independent test of the bindings.
 
 **How it showed.** Rank 0 broadcast a column of a shared array, and the others then added to their own rows of it. Most additions were lost, with status 0.

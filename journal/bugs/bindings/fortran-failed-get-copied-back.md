@@ -1,4 +1,6 @@
-# A Fortran `get` that fails undoes other ranks' stores (open)
+# A Fortran `get` that fails undoes other ranks' stores
+
+Status: replaced by [fortran-arguments-are-never-copied.md](../../fortran-arguments-are-never-copied.md): calls that store take no copy, and refuse components.
 
 - **Found by:** An independent test of the fixes to the bindings.
 - **How it showed:** One rank's `get` of an array that does not exist, into a strided section of the block, undid another rank's synced

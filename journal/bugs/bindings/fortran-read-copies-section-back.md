@@ -1,5 +1,7 @@
 # Fortran's `read` stored to all of a strided section
 
+Status: fixed. Components, which were still copied, are now refused: see [fortran-arguments-are-never-copied.md](../../fortran-arguments-are-never-copied.md).
+
 **Found by** reading the binding, after [broadcast-root-undoes-stores.md](broadcast-root-undoes-stores.md).
 
 **How it showed.** A read of 9 bytes into a section whose second half was read-only ended with `SIGSEGV`. In the block, such stores of old values can undo other ranks'.

@@ -1,5 +1,7 @@
 # Fortran calls refuse arguments that 0.2.0 got right
 
+Status: replaced by [fortran-arguments-are-never-copied.md](../../fortran-arguments-are-never-copied.md): calls that store take no copy, and refuse components.
+
 **Found by** an independent test of the latest fixes.
 
 **How it showed.** After `field => p%y` in another scope, `broadcast`, `read`, `put` and `write` of `field` stop the program. So does a `write` of a part of a complex array with one column.

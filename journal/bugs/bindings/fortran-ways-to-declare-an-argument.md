@@ -1,5 +1,7 @@
 # No declaration of a Fortran argument is right for every array
 
+Status: replaced by [fortran-arguments-are-never-copied.md](../../fortran-arguments-are-never-copied.md): calls that store take no copy, and refuse components.
+
 This is why `fortran-component-copied-back`, `fortran-failed-get-copied-back`, `fortran-sound-arguments-refused` and `fortran-section-overruns-stack` are open.
 
 **Tried** with gfortran 12.2: 108 declarations, each given five forms, with the descriptors printed from C. They were `integer`, `type(*)` and `class(*)`; any rank and rank 1; with and

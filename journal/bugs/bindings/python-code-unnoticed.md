@@ -1,5 +1,7 @@
 # Changed Python code resumed the old checkpoint
 
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md): inputs are no longer watched, compared or relayed.
+
 - **Found by:** An independent test of the operator's tools.
 - **How it showed:** Status 0 and wrong bits, with `python3 -u -m model`, an import over several lines, a script that is a link, or a compiled module.
 - **Cause:** The search for modules knew none of the four.

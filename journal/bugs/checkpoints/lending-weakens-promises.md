@@ -1,5 +1,7 @@
 # By default, one crash put a confirmed store out of reach
 
+Status: replaced by [lending-without-marks.md](../../lending-without-marks.md).
+
 **Found by** the project's own review, and repeated by an independent test of clients' histories.
 
 **How it showed.** Two ranks took turns at a page, and one synced. The other's node was killed. With all keepers healthy the page was refused,

@@ -1,5 +1,7 @@
 # A repeated checkpoint or restore got an outdated answer
 
+Status: fixed. The part that was open went with [one-family-one-node.md](../../one-family-one-node.md).
+
 - **Found by:** Independent tests of the core and of the library.
 - **How it showed:** Outside a job, a checkpoint timed out. The process stored, repeated the call and got `FDSM_OK`, and one crash lost the
   store. A restore that had timed out made the next one, however much later, succeed with an old step and restore nothing.

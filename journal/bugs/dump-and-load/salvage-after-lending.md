@@ -1,5 +1,7 @@
 # `dump --salvage` copied nothing after a job that lends
 
+Status: replaced by [lending-without-marks.md](../../lending-without-marks.md).
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** With three keepers lost during the job, `--salvage` failed on the first lent page and asked for `--accept-loss`, which changed nothing.

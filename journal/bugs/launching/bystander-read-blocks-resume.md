@@ -1,4 +1,6 @@
-# A bystander's read makes a file the job's input (open)
+# A bystander's read makes a file the job's input
+
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md): inputs are no longer watched, compared or relayed.
 
 - **Found by** the audit.
 - **Showed as** "an input has changed", for another program's log in the working folder, which someone had read before the

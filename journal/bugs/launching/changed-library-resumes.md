@@ -1,5 +1,7 @@
 # A job resumed with a changed library or module
 
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md): inputs are no longer watched, compared or relayed.
+
 - **Found by:** The project's own list of limits.
 - **How it showed:** The new code went on from the old checkpoint without a word.
 - **Cause:** Only the executable and scripts were compared.

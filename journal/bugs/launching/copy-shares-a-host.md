@@ -1,5 +1,7 @@
 # A cluster and a moved copy of it mixed their pages
 
+Status: fixed by [each-move-draws-a-number.md](../../each-move-draws-a-number.md), except for a copy whose addresses are edited by hand.
+
 - **Found by:** An independent test of the operator's tools.
 - **How it showed:** A copy had been moved to other hosts, one of which the original had retired. With both running, each read the other's values, and acknowledged writes were overwritten.
 - **Cause:** A copy keeps the id and the key, and the greeting had only node numbers. Differing lists were compared only after two leases.

@@ -1,5 +1,7 @@
 # A job resumed with other bytes on a descriptor
 
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md): inputs are no longer watched, compared or relayed.
+
 ## zsh's `<(command)`
 
 - **Found by:** An independent test of the launcher's fixes.

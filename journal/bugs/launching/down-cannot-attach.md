@@ -1,5 +1,7 @@
 # `cluster down` dropped the stores of a node that it could not attach to
 
+Status: fixed. The reading of logs, which left a part open, is replaced by [verdicts.md](../../verdicts.md).
+
 - **Found by:** An independent test of the operator's tools.
 - **How it showed:** On running nodes of 0.2.0, or on a node whose socket had been removed, `down` exited with 0, and every unsynced store was gone.
 - **Cause:** A failed attach counted as nothing to save. The node then got two signals, which tell it not to save by itself.

@@ -1,5 +1,7 @@
 # A failed `--resume` let another standard input pass
 
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md): inputs are no longer watched, compared or relayed.
+
 - **Found by:** An independent test of the fixes to resuming.
 - **How it showed:** A job was given `--resume` with another standard input, and failed before its restore. The plain command then
   went on with that input from the old checkpoint.

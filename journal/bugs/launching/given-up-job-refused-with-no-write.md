@@ -1,5 +1,7 @@
 # A job that was given up is refused although nobody has written
 
+Status: replaced by [job-record-state-machine.md](../../job-record-state-machine.md): a job that was given up always needs `--resume`.
+
 - **Found by:** an independent test of recent fixes.
 - **How it showed:** A job took over a checkpoint with `--resume`, failed before its restore and was given up. The plain command failed early too,
   and was then refused: "other programs may have written to the block". `--resume` goes on, and nothing is lost.

@@ -1,5 +1,7 @@
 # A host that came back after the end waited until it gave up
 
+Status: narrowed by [continue-only-when-asked.md](../../continue-only-when-asked.md): a plain command ends if most hosts do not answer. One that may continue the job still waits.
+
 - **Found by:** The project's own list of limits; an independent test of the launcher showed it.
 - **How it showed:** It waited ten minutes for a cluster that had stopped.
 - **Cause:** Its own disk does not know that the job finished, and hosts that are gone look like hosts that are still booting.

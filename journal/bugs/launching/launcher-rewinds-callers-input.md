@@ -1,5 +1,7 @@
 # A launcher moved the offset of a list that its caller was reading
 
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md): inputs are no longer watched, compared or relayed.
+
 - **Found by:** An independent test of the launcher's fixes.
 - **How it showed:** `while read p; do fdsm run ... & done <list` ran some lines twice, although no program read its input. A standard input
   of 200 GB, of which the program read the end, kept the launcher from ending.

@@ -1,5 +1,7 @@
 # A named pipe on standard input ended for good with its first writer
 
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md): inputs are no longer watched, compared or relayed.
+
 - **Found by:** An independent test of the launcher's fixes.
 - **How it showed:** A rank that read on after the end of its input never got what a second writer sent. With 0.2.0 it did.
 - **Cause:** The launcher passes a pipe on through one of its own, and closed that for good. If the first writer had sent nothing, the rank got `/dev/null`.

@@ -1,5 +1,7 @@
 # A job on other hosts' own disks silently started over
 
+Status: narrowed by [continue-only-when-asked.md](../../continue-only-when-asked.md). Blank hosts that the user lists, and that see no note, still start from step 0.
+
 - **Found by:** The project's own list of limits; an independent test of the launcher showed it.
 - **How it showed:** Under Slurm with node-local folders, a requeue on other hosts began at step 0.
 - **Cause:** Blank hosts have nobody to ask.

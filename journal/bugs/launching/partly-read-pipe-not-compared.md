@@ -1,5 +1,7 @@
 # Inputs on descriptors that a resumed job did not compare
 
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md): inputs are no longer watched, compared or relayed.
+
 - **Found by:** An independent test of the launcher's fixes.
 - **How it showed:** A job resumed with other bytes, and status 0: after it had read less than a page of a pipe, as a Fortran namelist does;
   when rank 0's host was lost during the resume's set-up; when the change lay past 64 MB; when `<(command)` was inside a longer argument;

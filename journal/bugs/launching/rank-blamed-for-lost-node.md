@@ -1,5 +1,7 @@
 # A rank was blamed for its node's death
 
+Status: replaced by [verdicts.md](../../verdicts.md).
+
 - **Found by** an independent test of the library.
 - **Showed as** "rank 0 exited with status 3" and no restart, after a node was killed under ranks that wait for a forked worker.
   Also seen where the node died during `fdsm_attach` or `fdsm_map`.

@@ -1,5 +1,7 @@
 # A job that used the block before its restore could not be resumed with other arguments
 
+Status: replaced by [job-record-state-machine.md](../../job-record-state-machine.md).
+
 **Found by** an independent test of clients' histories.
 
 **How it showed.** After a power cut, each `--resume` with a larger step count met a lost page and ended with "never called fdsm_restore".

@@ -1,5 +1,7 @@
 # Ranks locked a stand-in for their lock file
 
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md), which says what a restart does with descriptors.
+
 - **Found by:** An independent test of the launcher's fixes.
 - **How it showed:** A job had a lock file on `9<lock`, whose contents changed between two runs. After the resume, a rank's `flock 9` excluded nobody.
   0.2.0 passed the file on as it was.

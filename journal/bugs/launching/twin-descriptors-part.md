@@ -1,5 +1,7 @@
 # Two descriptors that shared an offset got one each after a restart
 
+Status: replaced by [continue-only-when-asked.md](../../continue-only-when-asked.md), which says what a restart does with descriptors.
+
 - **Found by:** An independent test of the launcher's fixes.
 - **How it showed:** With `<in 3<&0`, rank 0 read a line from each. After a restart it got the first line twice, and the job ended with 0 and other bits.
 - **Cause:** A restart opened each descriptor's file anew.

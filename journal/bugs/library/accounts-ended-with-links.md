@@ -1,5 +1,7 @@
 # A node forgot unconfirmed stores when their process had no link
 
+Status: replaced by [one-family-one-node.md](../../one-family-one-node.md). Of `exec-then-another-node`, only `exec-loses-family` is open.
+
 - **Found by:** Independent tests of the core and of recent fixes.
 - **How it showed:** After another's restore had undone a store, a sync succeeded: in a process that had called `exec` since, and in a parent that attached after its child's store was saved.
   The other way round, a process whose detach had failed on a stalled node was fenced for a restore that came before its stores.

@@ -1,5 +1,7 @@
 # A forked child hung if it first used the block inside `dlopen`
 
+Status: replaced by [fork-maps-the-block.md](../../fork-maps-the-block.md).
+
 - **Found by:** an independent test of the latest fixes.
 - **How it showed:** A child that called `dlopen` with a path in the block hung every time. 0.2.0 did not. A plugin's constructor may use the block.
 - **Cause:** The first use [waits for a thread that attaches](child-first-use.md). That one starts others, and `pthread_create` waits for

@@ -1,5 +1,7 @@
 # A forked child hung if it first used the block in a handler that had interrupted malloc
 
+Status: replaced by [fork-maps-the-block.md](../../fork-maps-the-block.md).
+
 - **Found by:** an independent test of the clients and connectors.
 - **How it showed:** 6 of 10 children hung for ever, whose `SIGALRM` handler added one to a word of the block.
 - **Cause:** The first use starts a thread, which attaches. The library's `pthread_create` allocated, and so waited for the

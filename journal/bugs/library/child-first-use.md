@@ -1,5 +1,7 @@
 # A forked child hung or crashed at its first use of the block
 
+Status: replaced by [fork-maps-the-block.md](../../fork-maps-the-block.md).
+
 - **Found by:** an independent test of the library and the bindings.
 - **How it showed:** A child's first load or store
   1. hung if another thread of the parent had been in `dl_iterate_phdr` at the fork;

@@ -1,5 +1,7 @@
 # A forked child died or hung if a signal handler used the block while the child mapped it
 
+Status: replaced by [fork-maps-the-block.md](../../fork-maps-the-block.md).
+
 - **Found by:** an independent test of the clients and connectors.
 - **How it showed:** Children had a 1 kHz timer whose handler loaded a word. Of 1,000, about 940 died of `SIGSEGV` if the main code
   loaded the same word, about 11 if it loaded another, and 854 if it attached, mapped and detached. About one in 15 hung if it started threads.

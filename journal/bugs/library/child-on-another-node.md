@@ -1,5 +1,7 @@
 # A parent's sync does not answer for a child on another node
 
+Status: replaced by [one-family-one-node.md](../../one-family-one-node.md).
+
 - **Found by:** An independent test of the core's locks and writes.
 - **How it showed:** A forked child attached to another node of the machine, mapped the block and stored. Another process restored, and the parent's sync succeeded.
 - **Cause:** Only the child's node has an account of the stores, and the parent does not know which node that is.

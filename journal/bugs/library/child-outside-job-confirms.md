@@ -1,5 +1,7 @@
 # A rank's child outside the job confirms that rank's lost stores
 
+Status: fixed. Its cost is [a known issue](../../../README.md#known-issues), `orphan-fenced-for-synced-stores`.
+
 - **Found by:** a reading of `calls/families`, then real processes.
 - **How it showed:** A rank forks, maps, stores, and dies or exits without a detach. Its child clears its environment and attaches by the socket's path.
   Its sync and detach succeed. In a job that lends, a kill of the node then loses the store. With or without lending, they also succeed after the next attempt's restore has undone it.

@@ -1,5 +1,7 @@
 # A forked child crashed if it waited with an unreadable signal mask
 
+Status: replaced by [fork-maps-the-block.md](../../fork-maps-the-block.md).
+
 - **Found by:** an independent test of the latest fixes.
 - **How it showed:** `ppoll`, `pselect`, `epoll_pwait`, `epoll_pwait2` and `sigsuspend` died of `SIGSEGV` on a bad pointer, where libc gives `EFAULT`.
 - **Cause:** In a child, the library copies the mask [to take `SIGSEGV` out of it](child-first-use.md). libc leaves the reading to the kernel.

@@ -1,5 +1,7 @@
 # Forked children died of `SIGSEGV` on their parent's pointers
 
+Status: replaced by [fork-maps-the-block.md](../../fork-maps-the-block.md).
+
 - **Found by:** independent tests of the library and the bindings.
 - **How it showed:** A pool's worker crashed after it had closed a handle of its own. So did a child with all signals
   blocked, and one from `_Fork` or `syscall`.

@@ -1,5 +1,7 @@
 # A detach waited for its paused node beyond its timeout
 
+Status: fixed. The part that was open went with [one-family-one-node.md](../../one-family-one-node.md).
+
 - **Found by:** A run of `FailedDetach.*` on a loaded machine, which hung once. 2,000 repeats did not.
 - **How it showed:** The test pauses the node just after a store, and resumes it once the detach has timed out. The node was found still paused.
 - **Cause:** The detach waited until the node had left the call that it was making on the mapping, or that call could reach the next mapping at this address. A map that timed out waited likewise.

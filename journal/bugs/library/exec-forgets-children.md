@@ -1,5 +1,7 @@
 # After an exec, a parent can confirm its child's undone stores
 
+Status: replaced by [one-family-one-node.md](../../one-family-one-node.md).
+
 - **Found by:** An independent test of recent fixes. 0.2.0 has both cases too.
 - **How it showed:** A forked child stored and exited, its parent called `exec`, and another process restored. Parent and child used one node. Each case came 3 times of 3.
   - `detach-after-exec-skips-child`: The parent had attached before, and never mapped. Its detach succeeded. A sync in its place, or a detach with no `exec`, gave `FDSM_FENCED`.

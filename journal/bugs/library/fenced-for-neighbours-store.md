@@ -1,4 +1,6 @@
-# A process is fenced after a restore for a neighbour's store (open)
+# A process is fenced after a restore for a neighbour's store
+
+Status: replaced by [one-family-one-node.md](../../one-family-one-node.md).
 
 **Found by** the project's own review of [sync-after-restore.md](sync-after-restore.md).
 

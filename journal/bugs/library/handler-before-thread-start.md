@@ -1,5 +1,7 @@
 # After a pause, a signal handler on a thread that was just starting loaded stale bytes
 
+Status: replaced by [spare-timers.md](../../spare-timers.md) and, beyond 64 threads, [guard-fails-open.md](guard-fails-open.md).
+
 - **Found by:** an independent test of the clients and connectors.
 - **How it showed:** A program started short threads, and its `SIGALRM` handler loaded a word. It was paused with its node, and
   the word was rewritten. The handler loaded the old value in 9 of 15 pauses; with 0.2.0, in 8.

@@ -1,5 +1,7 @@
 # A call on another cluster confirmed stores that were not saved
 
+Status: replaced by [one-family-one-node.md](../../one-family-one-node.md).
+
 - **Found by:** An independent test of the library.
 - **How it showed:** A process mapped one cluster and stored. A sync and an unlock on its handle of a second cluster succeeded. The mapping's node was killed, and the store was gone. 0.2.0 did the same.
 - **Cause:** The library saved through the mapping's link only for handles of the mapping's own cluster.

@@ -1,5 +1,7 @@
 # A parent's own restore fences it on its child's node
 
+Status: replaced by [one-family-one-node.md](../../one-family-one-node.md).
+
 - **Found by:** An independent test of recent fixes.
 - **How it showed:** A forked child attached to another node, stored and exited. The parent restored through its own node, attached to the child's, and its first write there was fenced. Nothing is lost but what the restore gave up.
 - **Cause:** The child's node [keeps an account for the parent](accounts-ended-with-links.md), and does not hear whose restore it was.

@@ -1,5 +1,7 @@
 # A parent's sync confirmed its child's stores after a restore had undone them
 
+Status: replaced by [one-family-one-node.md](../../one-family-one-node.md).
+
 **Found by** an independent test of the fix in [sync-after-restore.md](sync-after-restore.md).
 
 **How it showed.** A forked worker stored and ended. `fdsm dump --restore` ran, and the parent's `fdsm_sync` succeeded. The store was gone.

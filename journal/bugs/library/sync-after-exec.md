@@ -1,5 +1,7 @@
 # A sync after `exec` did not wait for the earlier stores
 
+Status: replaced by [one-family-one-node.md](../../one-family-one-node.md).
+
 - **Found by:** An independent test of the core.
 - **How it showed:** A process stored, called `exec`, attached without mapping and synced while the network was down. The sync succeeded at
   once, and a crash lost the store.

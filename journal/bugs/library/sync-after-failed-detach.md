@@ -1,5 +1,7 @@
 # A sync after a failed detach confirmed the mapping's unsaved stores
 
+Status: replaced by [one-family-one-node.md](../../one-family-one-node.md).
+
 - **Found by:** An independent test of the core's locks and writes.
 - **How it showed:** A mapping's detach timed out. A sync or an unlock on a handle on another node succeeded at once, the first node was killed, and up to 1,968 of 2,048 stores were gone. A restore in between went unnoticed too.
 - **Cause:** The library forgot the mapping's node whatever the save gave, and that node dropped its account of the stores with the process's last link.

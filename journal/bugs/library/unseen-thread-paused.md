@@ -1,4 +1,6 @@
-# A thread that the library never saw start can read a stale value (open)
+# A thread that the library never saw start can read a stale value
+
+Status: replaced by [spare-timers.md](../../spare-timers.md) and, beyond 64 threads, [guard-fails-open.md](guard-fails-open.md).
 
 - **Found by:** the project's own review of the guard.
 - **How it showed:** A thread from a raw `clone` loads an old value if its process and its node are both paused before

@@ -1,4 +1,6 @@
-# A machine whose clock stands still can read stale values (open)
+# A machine whose clock stands still can read stale values
+
+Status: narrowed by [stopped-clock.md](../../stopped-clock.md). The rest is open, as `clock-stands-still`.
 
 - **Found by:** the project's own review of leases.
 - **How it showed:** A virtual machine is frozen with its clock, another node rewrites a page, and the first load after

@@ -1,5 +1,7 @@
 # A lost lock does not fence a process on another cluster
 
+Status: replaced by [one-family-one-node.md](../../one-family-one-node.md).
+
 - **Found by:** A reading of [the fix for syncs on two clusters](../library/other-cluster-confirms-unsaved.md).
 - **How it shows:** A process holds a lock on one cluster and has a handle on a second. After the lock has passed on, its writes to the second still succeed.
 - **Cause:** Only the handles of the lock's cluster are fenced. Within one cluster a holder's writes go through the lock's node, which is what keeps them out of the next section.

@@ -1,4 +1,6 @@
-# Long sections delay a checkpoint by three times their length (open)
+# Long sections delay a checkpoint by three times their length
+
+Status: fixed for a rank's own threads by [lock-waits-for-own-checkpoint.md](../../lock-waits-for-own-checkpoint.md). The sections of its other processes are still let in by turns.
 
 - **Found by:** An independent test of the fixes to checkpoints.
 - **How it showed:** Each rank's worker did sections of 3 s under a lock of its own, and a checkpoint took 9.8 s.

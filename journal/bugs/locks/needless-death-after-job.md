@@ -1,5 +1,7 @@
 # A lock that was held at a job's checkpoint reported a death after the job
 
+Status: fixed. The part that was open is replaced by [locks-in-doubt.md](../../locks-in-doubt.md).
+
 **Found by** the simulator, with seeds 17542 and 18483.
 
 **How it showed.** "calm: 1 locks were broken, and restores explain only 0". A process outside the job had held the lock at one of the job's checkpoints, where it could only read. After the job and a restore, the next holder got `FDSM_HOLDER_DIED`.

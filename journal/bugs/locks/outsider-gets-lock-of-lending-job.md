@@ -1,5 +1,7 @@
 # An outsider got a lock of a job that lends
 
+Status: replaced by [lending-without-marks.md](../../lending-without-marks.md).
+
 **Found by** an independent test of checkpoints and restores.
 
 **How it showed.** A process waited for a lock while a job with `--lending` made its first restore. The restore freed the lock and gave it to the waiter,

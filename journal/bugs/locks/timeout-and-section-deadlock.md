@@ -1,5 +1,7 @@
 # A checkpoint that timed out deadlocked with another thread's section
 
+Status: replaced by [lock-waits-for-own-checkpoint.md](../../lock-waits-for-own-checkpoint.md).
+
 **Found by** an independent test of the core.
 
 **How it showed.** The section's next store waited for the checkpoint, that for the section, and each repeat of the call was refused.

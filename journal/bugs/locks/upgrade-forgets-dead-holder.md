@@ -1,5 +1,7 @@
 # After an upgrade, the first restore forgot a holder that had died under 0.2.0
 
+Status: fixed. The part that was open is replaced by [locks-in-doubt.md](../../locks-in-doubt.md).
+
 **Found by** an independent test of upgrades.
 
 **How it showed.** Under 0.2.0 a process died in a lock section. After the upgrade came a checkpoint and a restore, or a first restore. The next `fdsm_lock` gave `FDSM_OK`, with half of the section in the block.

@@ -1,5 +1,7 @@
 # A load or store that needs two pages starved behind other nodes' writes
 
+Status: fixed, by [holds that grow](#holds-that-grow).
+
 - **Found by:** an independent test of [the fix for writes on the same node](load-of-two-pages-starved.md). 0.2.0 has it too.
 - **How it showed:** Two processes each wrote a page in a loop, with or without locks, and syncs took 10 ms or more. A load of 8 bytes
   across both pages, on a third node, waited until they stopped. So did a store.

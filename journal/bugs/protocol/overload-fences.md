@@ -1,4 +1,6 @@
-# Programs are fenced on overloaded machines with no fault (open)
+# Programs are fenced on overloaded machines with no fault
+
+Status: the simulated case is fixed by [overload.md](../../overload.md), and its test passes. [large-split-fences-writers.md](large-split-fences-writers.md) is open.
 
 - **Found by:** Runs of hundreds of nodes on overloaded machines.
 - **How it showed:** Jobs restarted, and programs were fenced. In the simulator, a host that suddenly handles only 60 packets a second, and loses none, is fenced every time.

@@ -1,5 +1,7 @@
 # A job that 0.2.0 had given up undid a later write after the upgrade
 
+Status: fixed. What was left went with [continue-only-when-asked.md](../../continue-only-when-asked.md): a job of 0.2.0 needs `--resume` once.
+
 - **Found by:** the project's own review.
 - **How it showed:** Under 0.2.0 a job failed, `dump --restore` gave it up, and another process wrote. After the upgrade the same command
   resumed with no option, and its restore undid that write.

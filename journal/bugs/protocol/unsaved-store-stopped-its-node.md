@@ -1,5 +1,7 @@
 # An unsaved store on an unreachable shard stopped every mapping process of its node
 
+Status: fixed. The part that was open went with [one-family-one-node.md](../../one-family-one-node.md).
+
 **Found by** a review of the promises, and shown on real processes by an independent test of load and the network.
 
 **How it showed.** One program stored to a page, and three of that shard's keepers were paused. Another program of the node then waited
