@@ -1,4 +1,4 @@
-"""Fails unless the documents' known issues and the tests that are expected to fail have the same names."""
+"""Fails unless the README's known issues and the tests that are expected to fail have the same names."""
 
 import re
 import sys
@@ -15,16 +15,15 @@ def marked_in_tests() -> set[str]:
 
 def listed_in_documents() -> set[str]:
     section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    tables = section + (ROOT / "docs/known-issues.md").read_text()
-    return set(re.findall(r"\| `([\w-]+)` \|$", tables, re.MULTILINE))
+    return set(re.findall(r"\| `([\w-]+)` \|$", section, re.MULTILINE))
 
 
 def main() -> int:
     marked, listed = marked_in_tests(), listed_in_documents()
     for name in sorted(marked - listed):
-        print(f"a test marks the known issue {name}, which neither the README nor docs/known-issues.md lists")
+        print(f"a test marks the known issue {name}, which the README does not list")
     for name in sorted(listed - marked):
-        print(f"the documents list the known issue {name}, which no test marks")
+        print(f"the README lists the known issue {name}, which no test marks")
     return 0 if marked == listed else 1
 
 
