@@ -45,7 +45,8 @@ struct Report {
   std::uint32_t pages_seen = 0;
   std::uint32_t pages_stored = 0;
   std::uint32_t vouched = 0;  ///< The sum of voucher_for() its parts.
-  std::uint16_t beat = 0;
+  std::uint8_t beat = 0;
+  bool saw_broken_locks = false;
   State state = State::writing;
   std::uint8_t error = 0;  ///< The errno, if the file system has failed.
   bool operator==(const Report&) const = default;
@@ -68,6 +69,7 @@ struct Task {
   Kind kind = Kind::rest;
   std::uint32_t run = 0;
   Pin pin{};
+  std::uint64_t changes = 0;  ///< As in Rewind.
   std::uint32_t claim = 0;
   /// The scribe in place P writes the parts from P times this. Shards go to the parts in turn.
   std::uint16_t parts_a_scribe = 0;

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "archive/catalogue.h"
+#include "archive/dead_holders.h"
 #include "archive/succession.h"
 #include "arrays/connected.h"
 #include "job/pin.h"
@@ -150,6 +151,7 @@ class Copier::Try {
     if (record_.run != post_.run || record_.loading() || record_.pinned.checkpoint != record_.checkpoint)
       return fail("another command has taken the block");
     task_.pin = record_.pinned;
+    task_.changes = record_.changes_at_checkpoint;
     checkpoint_ = record_.checkpoint;
     return {};
   }
@@ -165,6 +167,7 @@ class Copier::Try {
     FDSM_TRY(hand_out());
     FDSM_TRY(list_arrays());
     FDSM_TRY(await_scribes());
+    if (has_broken_locks_) FDSM_TRY(list_broken_locks());
     const auto now = in_cluster([this] { return job::read_record(connection_, timeout_); });
     FDSM_TRY(now);
     return now->pinned == task_.pin ? Result<>{} : fail("another command has taken the checkpoint away");
@@ -215,6 +218,18 @@ class Copier::Try {
     return {};
   }
 
+  /// A report has no room for them, and there are seldom any.
+  Result<> list_broken_locks() {
+    for (std::uint64_t shard = 0; shard < connection_.layout().shards(); ++shard) {
+      const auto some = in_cluster([&] {
+        return broken_locks_in(connection_, shard, task_.pin, record_.changes_at_checkpoint, timeout_);
+      });
+      FDSM_TRY(some);
+      broken_locks_.insert(broken_locks_.end(), some->begin(), some->end());
+    }
+    return {};
+  }
+
   /// The next try leaves that host out.
   tl::unexpected<Error> blame(std::size_t place, std::string_view what, int code = 0) {
     if (code != ENOSPC && code != EDQUOT) copier_.excused_.set(raw(task_.hosts[place]));
@@ -256,6 +271,7 @@ class Copier::Try {
         seen += report.pages_seen;
         stored += report.pages_stored;
         vouched_ += report.vouched;
+        has_broken_locks_ = has_broken_locks_ || report.saw_broken_locks;
         if (report.state == Report::State::writing) busy.push_back(place);
       }
       FDSM_TRY(all_well);
@@ -284,7 +300,8 @@ class Copier::Try {
                       .time = std::time(nullptr),
                       .block_bytes = connection_.layout().block_pages() * page_size,
                       .used_bytes = named_bytes,
-                      .record = record_for_copy(record_)};
+                      .record = record_for_copy(record_),
+                      .broken_locks = broken_locks_};
     const auto bytes =
         on_disk([claim = copier_.claim_, archive = post_.archive, draft = draft_, parts = task_.parts(),
                  vouched = vouched_, catalogue = write_catalogue(arrays_), manifest]() mutable {
@@ -313,6 +330,8 @@ class Copier::Try {
   Path draft_;
   std::vector<Listed> arrays_;
   std::uint32_t vouched_ = 0;
+  bool has_broken_locks_ = false;
+  std::vector<std::uint32_t> broken_locks_;
   Progress progress_;
   std::shared_ptr<std::atomic<bool>> answers_ = std::make_shared<std::atomic<bool>>();
   bool hang_told_ = false;

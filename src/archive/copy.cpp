@@ -104,6 +104,7 @@ std::string Manifest::text() const {
   json["format"] = archive_format;
   json["command"] = record.command.get();
   for_each_key(record, [&](const char* key, auto field) { json[nlohmann::json::json_pointer{key}] = field; });
+  json["broken_locks"] = broken_locks;
   json["record"] = in_hex(record);
   return with_checksum(json.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
 }
@@ -125,6 +126,7 @@ Result<> Copy::open() {
     if (!record) return fail(Error{file + " was written by a later version of fdsm", ENOTSUP});
     json.get_to(manifest);
     manifest.record = *record;
+    manifest.broken_locks = json.value("broken_locks", std::vector<std::uint32_t>{});
   } catch (const std::exception&) {
     return fail(file + " is not a manifest");
   }

@@ -13,8 +13,9 @@ struct Manifest {
   std::uint64_t step = 0;
   std::int64_t time = 0;  ///< In seconds since 1970.
   std::uint64_t block_bytes = 0;
-  std::uint64_t used_bytes = 0;  ///< To the end of the last array or stored page.
-  job::JobRecord record;         ///< See record_for_copy().
+  std::uint64_t used_bytes = 0;             ///< To the end of the last array or stored page.
+  job::JobRecord record;                    ///< See record_for_copy().
+  std::vector<std::uint32_t> broken_locks;  ///< See dead_holders.h.
   Seal arrays;
   std::vector<Seal> parts;
 

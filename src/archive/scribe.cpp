@@ -2,6 +2,7 @@
 
 #include "archive/aside.h"
 #include "archive/claim.h"
+#include "archive/dead_holders.h"
 #include "dump/stock.h"
 #include "system/parallel.h"
 
@@ -25,6 +26,7 @@ struct Scribe::Work {
   std::atomic<std::uint32_t> pages_seen = 0;
   std::atomic<std::uint32_t> pages_stored = 0;
   std::atomic<std::uint32_t> vouched = 0;
+  std::atomic<bool> saw_broken_locks = false;
   Result<> result;
 
   void note(const Result<>& outcome) {
@@ -66,6 +68,10 @@ struct Scribe::Work {
       FDSM_TRY(write_piece(cluster, *stock, {PageId{page}, count}, part, pages));
       pages_seen += count;
     }
+    const auto broken = broken_locks_in(cluster.connection, shard, task.pin,
+                                        static_cast<std::uint32_t>(task.changes), cluster.timeout);
+    if (!broken) return fail(last_error());
+    if (!broken->empty()) saw_broken_locks = true;
     return {};
   }
 
@@ -149,6 +155,7 @@ Report Scribe::look_at_work() {
   report_.pages_seen = work_->pages_seen;
   report_.pages_stored = work_->pages_stored;
   report_.vouched = work_->vouched;
+  report_.saw_broken_locks = work_->saw_broken_locks;
   return report_;
 }
 

@@ -6,6 +6,7 @@
 #include "archive/aside.h"
 #include "archive/catalogue.h"
 #include "archive/copy.h"
+#include "archive/dead_holders.h"
 #include "archive/progress.h"
 #include "job/record.h"
 #include "record/ancestry.h"
@@ -212,6 +213,7 @@ class Loader {
                          progress.of(static_cast<std::uint64_t>(sums[1]))));
     }
     for (const arrays::Array& array : *arrays) name(array);
+    if (rank_ == 0 && !break_locks(copy.manifest.broken_locks)) throw std::runtime_error{last_error()};
     check(fdsm_checkpoint(dsm_, copy.step));
     if (speaks())
       tell(fmt::format("loaded step {} from the archive: {}", copy.step,

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "checkpoint/lock_page.h"
 #include "core/invariant.h"
 
 namespace fdsm {
@@ -10,22 +11,8 @@ namespace {
 using Ask = msg::LockRequest::Kind;
 using Reply = msg::LockReply::Kind;
 
-/// One entry of a lock page, as stored.
-struct Entry {
-  std::uint32_t id;
-  std::uint16_t node;
-  std::uint8_t used;
-  std::uint8_t flags;
-  std::uint64_t incarnation;
-  std::uint64_t ticket;
-};
-static_assert(sizeof(Entry) == 24 && std::endian::native == std::endian::little);
-constexpr std::uint8_t after_death_flag = 1;
-constexpr std::uint8_t cuttable_flag = 2;
-constexpr std::uint8_t repaired_flag = 4;
-/// Further ones go in the version's receipts, which a lock page has no other use for.
-constexpr std::size_t entries_per_page = page_size / sizeof(Entry);
-constexpr std::size_t deaths_offset = entries_per_page * sizeof(Entry);
+using lock_page::after_death_flag, lock_page::cuttable_flag, lock_page::repaired_flag;
+using lock_page::deaths_offset, lock_page::entries_per_page;
 
 }  // namespace
 
@@ -46,7 +33,8 @@ Body LockTables::encode(const Table& table) {
       body.receipts.push_back({holder.peer, holder.ticket, {id, flags}});
       continue;
     }
-    const Entry entry{id, raw(holder.peer.node), 1, flags, raw(holder.peer.incarnation), holder.ticket};
+    const lock_page::Entry entry{id,    raw(holder.peer.node),        1,
+                                 flags, raw(holder.peer.incarnation), holder.ticket};
     std::memcpy(bytes->data() + offset, &entry, sizeof entry);
     offset += sizeof entry;
   }
@@ -54,31 +42,17 @@ Body LockTables::encode(const Table& table) {
 }
 
 void LockTables::decode(const Body& body, Table& table) {
-  const SharedBytes& bytes = body.bytes;
-  const auto holder = [](Peer peer, std::uint64_t ticket, std::uint64_t flags) {
-    return Holder{.peer = peer,
-                  .ticket = ticket,
-                  .after_death = (flags & after_death_flag) != 0,
-                  .cuttable = (flags & cuttable_flag) != 0,
-                  .repaired = (flags & repaired_flag) != 0};
-  };
-  if (bytes) std::memcpy(&table.deaths, bytes->data() + deaths_offset, sizeof table.deaths);
-  for (std::size_t index = 0; bytes && index < entries_per_page; ++index) {
-    Entry entry{};
-    std::memcpy(&entry, bytes->data() + index * sizeof entry, sizeof entry);
-    if (entry.used == 0) break;
-    table.holders[entry.id] =
-        holder({NodeId{entry.node}, Incarnation{entry.incarnation}}, entry.ticket, entry.flags);
-  }
-  for (const auto& [peer, ticket, words] : body.receipts) {
-    if (words.empty()) {
-      table.restore = static_cast<std::uint32_t>(ticket);
-      table.block_changes = static_cast<std::uint32_t>(ticket >> 32);
-      continue;
-    }
-    INVARIANT(words.size() == 2, "a lock page has a receipt that is no holder");
-    table.holders[static_cast<std::uint32_t>(words[0])] = holder(peer, ticket, words[1]);
-  }
+  if (body.bytes) std::memcpy(&table.deaths, body.bytes->data() + deaths_offset, sizeof table.deaths);
+  const lock_page::Stamp stamp =
+      lock_page::read(body, [&](std::uint32_t id, Peer peer, std::uint64_t ticket, std::uint64_t flags) {
+        table.holders[id] = {.peer = peer,
+                             .ticket = ticket,
+                             .after_death = (flags & after_death_flag) != 0,
+                             .cuttable = (flags & cuttable_flag) != 0,
+                             .repaired = (flags & repaired_flag) != 0};
+      });
+  table.restore = stamp.restore;
+  table.block_changes = stamp.block_changes;
 }
 
 // A grant can outlast its job's hold on the block, and then anybody's checkpoint may cut the section.

@@ -1,5 +1,10 @@
 #include "checkpoint/recollection.h"
 
+#include <bit>
+
+#include "checkpoint/lock_page.h"
+#include "core/marked_locks.h"
+
 namespace fdsm {
 namespace {
 
@@ -22,6 +27,20 @@ std::vector<VersionRun> newest_before(const Shelf& shelf, std::uint32_t checkpoi
   return runs;
 }
 
+/// As LockTables::free_all() would find them.
+Answer marked_locks_in(const Body& table) {
+  std::vector<std::pair<std::uint32_t, std::uint64_t>> held;
+  const lock_page::Stamp stamp =
+      lock_page::read(table, [&](std::uint32_t id, Peer, std::uint64_t, std::uint64_t flags) {
+        if ((flags & lock_page::repaired_flag) == 0) held.emplace_back(id, flags);
+      });
+  MarkedLocks marked;
+  if (held.size() > marked.locks.size()) return refusal("too many locks were held at that checkpoint");
+  for (const auto& [id, flags] : held)
+    marked.locks[marked.count++] = {id, flags != 0 ? 0 : stamp.block_changes + 1};
+  return {.bytes = std::make_shared<PageBytes>(std::bit_cast<PageBytes>(marked))};
+}
+
 }  // namespace
 
 void Recollection::follow_pin() {
@@ -34,7 +53,9 @@ void Recollection::follow_pin() {
 
 void Recollection::start(CallId call, const call::ReadPinned& read) {
   follow_pin();
-  if (read.pin != pin_ || pin_.checkpoint == 0 || !context_.layout.in_block(read.page))
+  const bool is_restored =
+      context_.layout.in_block(read.page) || context_.layout.holds_program_locks(read.page);
+  if (read.pin != pin_ || pin_.checkpoint == 0 || !is_restored)
     return finished_.push_back({call, refusal(std::string{not_pinned})});
   const ShardId id = context_.layout.shard_of(read.page);
   const auto [entry, fresh] = shards_.try_emplace(id);
@@ -114,7 +135,9 @@ void Recollection::take(Peer from, const msg::Fetched& fetched) {
   for (auto [read, end] = shard.reads.equal_range(fetched.page); read != end;) {
     Read& waiting = read->second;
     if (waiting.version == fetched.version && fetched.kind == msg::Fetched::Kind::found) {
-      finished_.emplace_back(waiting.call, Answer{.bytes = fetched.body.bytes});
+      finished_.emplace_back(waiting.call, context_.layout.in_block(fetched.page)
+                                               ? Answer{.bytes = fetched.body.bytes}
+                                               : marked_locks_in(fetched.body));
       read = shard.reads.erase(read);
     } else if (waiting.version == fetched.version && from.node == source(fetched.page, waiting) &&
                shard.lists.size() >= quorum && ++waiting.tries < keeper_count) {

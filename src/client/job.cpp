@@ -35,7 +35,7 @@ int join_with(const std::optional<job::Ticket>& ticket, bool checks_environment,
   joined->in_job = joined->participant.in_job();
   joined->program_digest = joined->participant.program_digest();
   joined->loads_copy = joined->participant.loads_copy();
-  joined->came_during_load = !joined->in_job && self.link->era().value_or(Era{}).block.now == Block::loading;
+  joined->came_during_load = !joined->in_job && is_partly_loaded(self.link->era().value_or(Era{}).block.now);
   self.place = std::move(joined);
   return FDSM_OK;
 }
@@ -60,7 +60,8 @@ int check_loaded(Attachment& self) {
   if (!self.place || !self.place->came_during_load) return FDSM_OK;
   const auto record = job::read_record(*self.link, self.timeout());
   if (!record) return code_of(record);
-  if (record->loading()) return fail(Outcome::invalid, why_not(BlockUse::copy, Block::loading));
+  if (is_partly_loaded(record->block.now))
+    return fail(Outcome::invalid, why_not(BlockUse::copy, record->block.now));
   self.place->came_during_load = false;
   return FDSM_OK;
 }

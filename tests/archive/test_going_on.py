@@ -249,6 +249,33 @@ class Loads(GoingOnTest):
             for options in ["--continue"], ["--from", 1]:
                 self.assert_turned_away("written outside any job", folder, 2, *options)
 
+    def test_only_an_image_or_the_load_itself_opens_a_block_that_is_half_loaded(self):
+        widen = "block.array('wide', 2048, 'i8')[:] = 1; block.checkpoint(1)"
+        self.assert_adds(1, "first", 1, AT_THE_END=widen)
+        with cluster(self.folder / "first"):
+            run(FDSM, "dump", "--dir", "first", "--restore", "image")
+        numpy.save("total.npy", numpy.array([5]))
+        with cluster(self.folder / "cut", 5, "4M") as folder:
+            job = self.adder(folder, 1, "--continue", "--max-restarts", 1, **self.faulty("deadly"))
+            self.assertEqual(job.finish()[0], 137, job.output)
+            for use in "block.read(0, 8)", "block.restore()":
+                with python_on(folder, 1, use) as outsider:
+                    self.assertIn("was cut short", outsider.finish()[1])
+            load = FDSM, "load", "--dir", folder
+            self.assert_fails(1, "was cut short", *load, "--restore", "--array", "total", "total.npy")
+            run(*load, "image")
+            self.assertIn("begins 1", self.assert_adds(2, folder, 2, "--resume", archive=False))
+
+    def test_a_copy_remembers_which_lock_holders_have_died(self):
+        with cluster(self.folder / "first", 5, "4M") as folder:
+            with python_on(folder, 1, "import os\nwith block.lock(7): os._exit(1)") as holder:
+                holder.finish()
+            self.assert_adds(1, folder, 1, AT_THE_END="with block.lock(8): pass\nblock.checkpoint(1)")
+        take = "for lock in 7, 8:\n with block.lock(lock, lambda: print('repairs', lock)): pass"
+        self.assert_adds(2, "second", 2, "--continue")
+        output = self.assert_adds(2, "third", 2, "--continue", AT_THE_END=take)
+        self.assertEqual(steps("repairs", output), [7])
+
     def test_a_cluster_in_memory_is_replaced_by_one_in_memory(self):
         self.assert_adds(1, "first", 1, "--durability", "memory")
         self.assert_adds(2, "first", 2, "--continue")

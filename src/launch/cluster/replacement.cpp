@@ -137,7 +137,8 @@ void Replacement::invite(const ClusterConfig& config) const {
 
 bool Replacement::expects_invitation(const std::vector<HostConfig>& listed) const {
   const std::optional<Latest> last = latest();
-  return last && keeps_quorum(last->config, listed);
+  // The other hosts may be blank too, and must then tell each other through the archive.
+  return last && !options_.may_start_over && keeps_quorum(last->config, listed);
 }
 
 std::optional<ClusterConfig> Replacement::invitation() const {
