@@ -8,7 +8,8 @@ bool descends_from(const JobRecord& later, const JobRecord& earlier) {
   if (later.lineage != earlier.lineage || earlier.legs.empty()) return false;
   auto leg = std::ranges::find(later.legs, earlier.legs.back().run_id, &Leg::run_id);
   if (leg == later.legs.end()) return false;
-  return earlier.distance() <= (++leg == later.legs.end() ? later.distance() : leg->from);
+  ++leg;
+  return earlier.distance() <= (leg == later.legs.end() ? later.distance() : leg->from);
 }
 
 bool have_same_checkpoint(const JobRecord& one, const JobRecord& other) {

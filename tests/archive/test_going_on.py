@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy
 
 from golden import unpack
+from known_issue import known_issue
 from test_archive import ArchiveTest, eventually, flip, steps
 from user import BUILD, FDSM, Background, attempt, cluster, python_on, run
 
@@ -415,6 +416,41 @@ class Notes(OnHosts):
         hosts[0].finish()
         self.assert_one_is_turned_away("choice of --archive", self.on([0], 1, "--continue", archive=False))
         self.kill(*hosts)
+
+
+class Open(OnHosts):
+    def test_an_image_remembers_which_lock_holders_have_died(self):
+        with cluster(self.folder / "first", 5, "4M") as folder:
+            with python_on(folder, 1, "import os\nwith block.lock(7): os._exit(1)") as holder:
+                holder.finish()
+            run(FDSM, "dump", "--dir", folder, "image")
+        with cluster(self.folder / "second", 5, "4M") as folder:
+            run(FDSM, "load", "--dir", folder, "image")
+        how = {"archive": False, "AT_THE_END": "with block.lock(7, lambda: print('repairs')): pass"}
+        original, loaded = (self.assert_adds(1, folder, 1, **how) for folder in ("first", "second"))
+        self.assertIn("repairs", original)
+        with known_issue("image-forgets-holder-death"):
+            self.assertIn("repairs", loaded)
+
+    def test_resume_undoes_no_write_from_after_the_job_was_given_up(self):
+        self.assert_adds(1, "first", 1, archive=False)
+        with cluster(self.folder / "first") as folder:
+            with python_on(folder, 1, "block.restore(); block.write(1 << 20, b'survey')") as outsider:
+                self.assertEqual(outsider.finish(), (0, ""))
+            self.adder(folder, 2, "--resume", archive=False, **FINISH).finish()
+            with python_on(folder, 1, "print(block.read(1 << 20, 6))") as reader:
+                status, found = reader.finish()
+        self.assertEqual(status, 0, found)
+        with known_issue("resume-undoes-later-writes"):
+            self.assertIn("survey", found)
+
+    def test_blank_hosts_that_share_nothing_with_the_last_do_not_start_over(self):
+        self.assertIn("total 1", self.output_on([0, 1], 1, slots=3, archive=False))
+        for note in self.folder.glob(".fdsm-*"):
+            note.unlink()
+        output = self.output_on([2, 3], 2, "--continue", slots=3, archive=False)
+        with known_issue("strange-hosts-start-over"):
+            self.assertNotIn("begins 0", output)
 
 
 if __name__ == "__main__":

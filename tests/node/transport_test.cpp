@@ -14,6 +14,7 @@
 #include <fstream>
 #include <future>
 
+#include "../support/known_issue.h"
 #include "../wire/samples.h"
 #include "channel/handshake.h"
 #include "scratch.h"
@@ -502,6 +503,16 @@ TEST_P(Transports, SoIsOneOnAHostThatBothList) {
   EXPECT_TRUE(a.received.empty());
   EXPECT_THAT(a.log, HasSubstr("a copy of this cluster"));
   EXPECT_THAT(b.log, HasSubstr("a copy of this cluster"));
+}
+
+TEST_P(Transports, AndOneWhoseOtherAddressesWereEditedByHand) {
+  Endpoint& a = start(0);
+  for (std::size_t other = 2; other < config.hosts.size(); ++other) config.hosts[other].port = unused_port();
+  Endpoint& b = start(1);
+  b.transport->send(NodeId{0}, batch_from(1, 1));
+  ASSERT_TRUE(
+      eventually([&] { return !a.received.empty() || a.log.find("a copy of") != std::string::npos; }));
+  KNOWN_ISSUE("edited-copy-shares-hosts", a.received.empty());
 }
 
 TEST_P(Transports, AWrongVersionIsNamedAtBothEnds) {
