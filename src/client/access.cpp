@@ -237,7 +237,7 @@ int wait_for_signed(Attachment& self, std::uint64_t offset, const Piece& word, s
     int code = value > 0 ? wait_at_least(self, word, value) : FDSM_OK;
     std::int64_t now = 0;
     if (code == FDSM_OK) code = signed_word(self, offset, now);
-    if (code != FDSM_OK || now >= std::min<std::int64_t>(value, 0)) return code;
+    if (code != FDSM_OK || now >= value) return code;
     if (const Outcome standing = Caller{*self.link, {}}.standing(); standing != Outcome::ok)
       return raw(standing);
   }
