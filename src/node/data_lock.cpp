@@ -48,7 +48,7 @@ std::uint64_t last_entry(const std::vector<std::filesystem::path>& files) {
   return last;
 }
 
-// A firewall may refuse too, so this is no proof. It spares a holder that is only paused or cut off.
+// This is no proof. It spares a holder that is only paused, whose host still takes its connections.
 bool seems_ended(const DataHolder& last, const DataHolder& self, ClusterConfig config, NodeId node,
                  const ClusterKey& key) {
   const bool loopback =
@@ -58,7 +58,9 @@ bool seems_ended(const DataHolder& last, const DataHolder& self, ClusterConfig c
   config.hosts[raw(node)].port = last.port;
   const auto reports =
       observe(config, key, {}, std::chrono::seconds{2}, [node](NodeId asked) { return asked == node; });
-  return reports && !(*reports)[raw(node)] && (*reports)[raw(node)].error().code == ECONNREFUSED;
+  if (!reports || (*reports)[raw(node)]) return false;
+  const int cause = (*reports)[raw(node)].error().code;
+  return cause == ECONNREFUSED || cause == ETIMEDOUT || cause == EHOSTUNREACH || cause == ENETUNREACH;
 }
 
 // The file server orders our rename() and the holder's, whatever either host has cached. If ours finds the

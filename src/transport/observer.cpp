@@ -31,7 +31,9 @@ class Observation final : public net::StreamListener {
     std::vector<Result<NodeReport>> results;
     results.reserve(targets_.size());
     for (Target& target : targets_) {
-      results.push_back(std::move(target.result).value_or(fail(Error{"it does not answer", ETIMEDOUT})));
+      const bool reached = target.stream && target.stream->state() != net::Stream::State::connecting;
+      const Error silence{"it does not answer", reached ? EBUSY : ETIMEDOUT};
+      results.push_back(std::move(target.result).value_or(fail(silence)));
     }
     return results;
   }

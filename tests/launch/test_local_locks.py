@@ -5,6 +5,7 @@ import fcntl
 import os
 import select
 import signal
+import socket
 import unittest
 from pathlib import Path
 
@@ -28,8 +29,8 @@ class LocksTest(HostsTest):
 
     def hide_sockets(self):
         """Other hosts could not connect to them."""
-        for socket in self.dir.glob("node-*/socket"):
-            socket.unlink()
+        for path in self.dir.glob("node-*/socket"):
+            path.unlink()
 
     def on(self, host):
         odd = {"ODD_TYPE": str(self.file_system), "ODD_LOCK_HOST": str(host)}
@@ -142,6 +143,15 @@ class KilledStarts(LocksTest):
 
     def test_a_host_that_is_killed_as_it_starts_leaves_the_data_to_the_next(self):
         status, output = self.kill_a_host_as_it_opens_the_log_and_start_the_next()
+        self.assertEqual(status, 0, output)
+
+    def test_so_does_one_that_has_lost_power(self):
+        self.kill_all()
+        _, address, port, _ = (self.dir / "node-0" / "holders" / "1").read_text().split()
+        # A full queue drops further calls without an answer.
+        self.enterContext(socket.create_server((address, int(port)), backlog=0))
+        self.enterContext(socket.create_connection((address, int(port))))
+        status, output = self.start_first_elsewhere()
         self.assertEqual(status, 0, output)
 
     def test_so_it_should_where_hosts_cache_names(self):
