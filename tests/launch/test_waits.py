@@ -151,6 +151,15 @@ class Limits(HostsTest):
             refusal = self.assert_fails(1, "ulimit -v", *limited, 1_000_000, *job)
             self.assertIn("ends at step", run(*limited, steps("needs", refusal)[0], *job))
 
+    def test_so_are_other_limits_under_which_no_job_can_run(self) -> None:
+        self.stop_file.touch()
+        job = FDSM, "run", "-n", 1, "--size", "16M", "--give-up-after", "20s", "--", STEPPER, self.stop_file
+        for option, limit in ("-s", 128), ("-n", 36), ("-f", 100_000):
+            with self.subTest(option):
+                limited = "sh", "-c", f'ulimit {option} {limit}; "$@"', "sh"
+                self.assert_fails(1, f"ulimit {option}", *limited, *job)
+        self.assertIn("ends at step", run("sh", "-c", 'ulimit -s 256; ulimit -n 128; "$@"', "sh", *job))
+
     def test_a_full_disk_is_named(self) -> None:
         if attempt("unshare", "-rm", "true")[0] != 0:
             self.skipTest("it needs user namespaces")

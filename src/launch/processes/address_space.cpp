@@ -12,19 +12,22 @@ namespace {
 
 constexpr std::uint64_t for_code_and_threads = std::uint64_t{384} << 20;
 constexpr std::uint64_t connections_of_launcher = 7;
+constexpr rlim_t least_stack = 256 << 10;
 
-rlim_t address_space() {
+rlim_t limit_of(int resource) {
   rlimit limit{};
-  return ::getrlimit(RLIMIT_AS, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
+  return ::getrlimit(resource, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
 }
 
 }  // namespace
 
 // What check_address_space() asks for leaves the launcher room for two beside its own.
-std::size_t connections_at_once() { return address_space() == RLIM_INFINITY ? usual_threads : 2; }
+std::size_t connections_at_once() { return limit_of(RLIMIT_AS) == RLIM_INFINITY ? usual_threads : 2; }
 
 Result<> check_address_space(const ClusterConfig& config, std::uint32_t ranks) {
-  const rlim_t limit = address_space();
+  if (const rlim_t stack = limit_of(RLIMIT_STACK); stack < least_stack)
+    return fail(fmt::format("`ulimit -s` is {}, and a job needs {} or more", stack >> 10, least_stack >> 10));
+  const rlim_t limit = limit_of(RLIMIT_AS);
   if (limit == RLIM_INFINITY) return {};
   ::mallopt(M_ARENA_MAX, 1);  // Each thread would set 64 MB aside.
 

@@ -1,4 +1,4 @@
-// Running under `ulimit -v`.
+// Running under `ulimit -v` and `ulimit -s`.
 #pragma once
 
 #include "config/config.h"
