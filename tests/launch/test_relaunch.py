@@ -26,10 +26,11 @@ class Relaunch(JobTest):
         (self.folder / "launcher").write_text(LAUNCHER)
         self.enterContext(cluster(self.dir, 5))
 
-    def start(self, status="", *options):
+    def start(self, status="", *options, around=(), wrapper=()):
         launcher = "--launcher", f"STATUS={status} sh launcher"
-        command = FDSM, "join", "--dir", self.dir, *options, *launcher, "--", STEPPER, self.stop_file
-        job = self.enterContext(Background("prlimit", "--core=0", *command, cwd=self.folder))
+        program = *wrapper, STEPPER, self.stop_file
+        command = FDSM, "join", "--dir", self.dir, *options, *launcher, "--", *program
+        job = self.enterContext(Background(*around, "prlimit", "--core=0", *command, cwd=self.folder))
         job.await_line("passed")
         return job
 
@@ -67,6 +68,25 @@ class Relaunch(JobTest):
         self.signal_rank(signal.SIGABRT)
         self.await_restart(job)
         self.finish(job)
+
+    def kill_a_rank_that_has_read(self, redirection):
+        reader = "sh", "-c", 'echo "read $(head -c 9 <&9 | wc -c)"; exec "$@"', "sh"
+        (self.folder / "launcher").write_text("exec 9<&0" + LAUNCHER)
+        job = self.start(around=("bash", "-c", f'exec "$@" {redirection}', "bash"), wrapper=reader)
+        self.signal_rank(signal.SIGKILL)
+        return job
+
+    def test_each_launch_gets_a_short_pipe_from_its_start(self):
+        job = self.kill_a_rank_that_has_read("<<<four")
+        self.await_restart(job)
+        self.assertEqual(steps("read", self.finish(job)), [5, 5])
+
+    def test_none_gets_only_the_rest_of_a_long_one(self):
+        job = self.kill_a_rank_that_has_read("< <(yes)")
+        job.await_line("started again")
+        self.stop_file.touch()
+        status, output = job.finish()
+        self.assertEqual((status, "cannot be given twice" in output), (137, True), output)
 
     def test_a_crash_is_not_repeated(self):
         job = self.start()

@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import sys
 import unittest
 from pathlib import Path
 
@@ -24,12 +25,12 @@ class BatchTest(SlurmTest):
         (self.folder / "draft").write_text(" ".join(f"{name}={value}" for name, value in fields.items()))
         (self.folder / "draft").rename(self.folder / "job")
 
-    def start(self, options="", job=7, redirect="", hosts=1, **variables):
+    def start(self, options="", job=7, redirect="", hosts=1, around="{}", **variables):
         slurm = {"SLURM_JOB_ID": str(job), "SLURM_CLUSTER_NAME": "test", "FDSM_DIR": "run"} | variables
         batch = f"fdsm batch --size 16M {options} 1 ./model {redirect}"
         # In a session of its own, so that a signal from here comes from outside the job.
         line = f"setsid env PATH=$PWD/bin:$PATH SLURM_TASK_PID=$$ {batch}"
-        return self.submit(dict.fromkeys(range(1, hosts + 1), 1), line, **slurm)
+        return self.submit(dict.fromkeys(range(1, hosts + 1), 1), around.format(line), **slurm)
 
     def member(self, index, options="", chain="--chain", **more):
         self.slurm_says(ArrayTaskId=index)
@@ -71,6 +72,21 @@ class Submissions(BatchTest):
         self.assert_runs_nothing(1, "standard input", self.start(job=8, redirect="<b"))
         self.assert_runs_nothing(1, "standard input", self.requeued(redirect="<b"))
         self.assert_goes_on(saved, self.start(job=9, redirect="<a"))
+
+    def test_rank_zero_gets_the_input_that_the_script_gives(self):
+        code = 'import fdsm, sys; fdsm.attach(); print("read", len(sys.stdin.read()))'
+        self.use_model(f"{sys.executable} -c '{code}'")
+        (self.folder / "lines").write_text("heading\nrest\n")
+        for script, sizes in (
+            ("echo four | {}", [5]),
+            ("(sleep 4; echo late) | {}", [5]),
+            ("head -c 3000000 /dev/zero | {}", [3000000]),
+            ("(read heading; {}) <lines", [5]),
+            ("cat lines | while read line; do {}; done", [5, 0]),
+        ):
+            with self.subTest(script):
+                status, output = self.start("--fresh", around="; " + script, ENVIRONMENT="BATCH").finish()
+                self.assertEqual((status, steps("read", output)), (0, sizes), output)
 
     def test_a_chain_erases_once_and_does_not_run_its_finished_job_again(self):
         saved = self.signal_launcher(self.member(1, "--fresh"))

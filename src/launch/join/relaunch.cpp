@@ -8,6 +8,7 @@
 #include "job/presence.h"
 #include "launch/processes/nodes.h"
 #include "launch/processes/process.h"
+#include "launch/processes/source.h"
 #include "launch/slurm/slurm.h"
 #include "launch/story.h"
 #include "launch/systemd.h"
@@ -67,8 +68,13 @@ class Relauncher {
         say("giving up after {} with no new checkpoint", counted(stalls, "restart"));
         return status;
       }
+      if (!rewind_input()) {
+        say("the job is not started again, since its standard input has been read, and cannot be given "
+            "twice. "
+            "Give the command anew with --continue. A job restarts by itself if that input is in a file");
+        return status;
+      }
       say("a rank or host was lost, so the job is started again");
-      if (input_start_ >= 0) ::lseek(STDIN_FILENO, input_start_, SEEK_SET);
       begun = begun || ran;
       before = after;
       nodes = left;
@@ -95,6 +101,13 @@ class Relauncher {
     return status == 0 || status > 128 || (status == 1 && record.blame == job::Blame::other_rank);
   }
 
+  bool rewind_input() {
+    Fd anew = source_.from_start(true);
+    if (!anew) return source_.size() == 0 && !source_.consumed();
+    input_ = std::move(anew);
+    return true;
+  }
+
   [[nodiscard]] std::vector<std::string> command(bool begun) const {
     std::vector<std::string> words{"sh", "-c",  "exec env " + relaunch_.launcher + " \"$@\"",
                                    "sh", self_, "join"};
@@ -119,11 +132,10 @@ class Relauncher {
   Result<int> launch(const std::set<NodeId>& nodes, std::uint32_t last_run, bool begun) {
     std::vector<std::string> hosts;
     for (const NodeId node : nodes) hosts.push_back(host_of(node));
-    const auto process =
-        Process::start({.program = "/bin/sh",
-                        .arguments = command(begun),
-                        .environment = {fmt::format("FDSM_HOSTS={}", fmt::join(hosts, ","))},
-                        .input = ::isatty(STDIN_FILENO) != 0 ? null_device() : STDIN_FILENO});
+    const auto process = Process::start({.program = "/bin/sh",
+                                         .arguments = command(begun),
+                                         .environment = {fmt::format("FDSM_HOSTS={}", fmt::join(hosts, ","))},
+                                         .input = input_.get()});
     FDSM_TRY(process);
     std::array<pollfd, 2> events{{{process->fd(), POLLIN}, {signals_.get(), POLLIN}}};
     Time overdue = never;
@@ -230,7 +242,8 @@ class Relauncher {
   const Relaunch& relaunch_;
   const Duration patience_;
   const std::string self_ = std::filesystem::read_symlink("/proc/self/exe");
-  const off_t input_start_ = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
+  const Source source_{STDIN_FILENO};
+  Fd input_ = source_.from_start(false);
   const Fd signals_ = take_signals();
   std::map<NodeId, NodeStart> node_starts_;
   int stop_signal_ = 0;

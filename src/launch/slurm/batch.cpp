@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "launch/archive_source.h"
+#include "launch/slurm/batch_input.h"
 #include "launch/slurm/batch_steps.h"
 #include "launch/slurm/member_paths.h"
 #include "launch/slurm/requeue.h"
@@ -86,6 +87,7 @@ Result<int> run_batch(BatchOptions options) {
   FDSM_TRY(complete_batch(options));
   if (!options.launch.empty()) return be_launcher(std::move(options));
 
+  FDSM_TRY(settle_batch_input());
   const Fd signals = take_signals();
   Order& order = options.run.order;
   auto words = own_arguments();

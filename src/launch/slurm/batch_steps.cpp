@@ -6,9 +6,9 @@
 
 #include "launch/processes/process.h"
 #include "launch/slurm/batch_host_watch.h"
+#include "launch/slurm/batch_input.h"
 #include "launch/slurm/slurm.h"
 #include "launch/slurm/slurm_control.h"
-#include "launch/slurm/submission.h"
 #include "launch/story.h"
 #include "system/environment.h"
 #include "system/poller.h"
@@ -89,7 +89,7 @@ class Steps {
     step.errors.reset(ends[0]);
     ::fcntl(ends[0], F_SETFL, O_NONBLOCK);
     const Fd inlet{ends[1]};
-    const Fd input{::open(batch_input(), O_RDONLY | O_CLOEXEC)};
+    const Fd input = open_batch_input();
     auto srun = Process::start({.program = srun_,
                                 .arguments = line,
                                 .withheld = defaults_of_srun,

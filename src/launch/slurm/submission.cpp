@@ -6,6 +6,7 @@
 #include <set>
 
 #include "launch/program_digest.h"
+#include "launch/slurm/batch_input.h"
 #include "launch/slurm/slurm.h"
 #include "launch/story.h"
 #include "system/environment.h"
@@ -66,12 +67,6 @@ std::set<std::string> texts_of(const std::vector<fs::path>& notes) {
 
 std::string folder_named_after(const std::vector<std::string>& words) {
   return fs::path{environment_variable("SLURM_SUBMIT_DIR")} / ("fdsm-" + sha256_of(words).substr(0, 12));
-}
-
-const char* batch_input() {
-  const char* const own = "/proc/self/fd/0";
-  std::error_code ignored;
-  return fs::is_regular_file(own, ignored) ? own : "/dev/null";
 }
 
 Result<Submission> Submission::find(const BatchOptions& options, bool in_folder) {

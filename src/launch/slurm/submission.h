@@ -10,8 +10,6 @@ namespace fdsm::launch {
 
 /// In the folder from which the job was submitted.
 [[nodiscard]] std::string folder_named_after(const std::vector<std::string>& words);
-/// The file that each host gets as its standard input: ours, as from sbatch's --input, or /dev/null.
-[[nodiscard]] const char* batch_input();
 
 class Submission {
  public:

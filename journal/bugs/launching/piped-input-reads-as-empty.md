@@ -1,0 +1,11 @@
+# A pipe or a here-document on standard input read as empty
+
+- **Found by:** The developers, by reading, and by a review of the manual's caveats.
+- **How it showed:** Under `fdsm batch 5 ./model <<END`, rank 0 read nothing, with no message. Under `join --launcher` it read its input in the first launch, and nothing after a loss. A model with defaults then gives another result, with status 0.
+- **Cause:** Both commands knew only files. Since version 5.1, bash makes a short here-document a pipe. `fdsm batch` also gave a file from its first byte, whatever the script had read.
+- **Fix:** `fdsm batch` waits for a pipe's end, and goes on with a copy, which is compared between submissions like any file. What fits in the pipe stays there, for a `while read` loop around the command.
+  `join --launcher` uses the rule of `fdsm run`: a file or a finished pipe comes again, and the job is not started again on a stream that has been read.
+- **Weighed:** Relaying an unfinished pipe to every host. The submission's note then cannot tell two inputs apart.
+  Waiting outside a batch script would hang on the idle pipe of a remote login, so there a pipe that is silent for 3 s is no input, and the command says so.
+- **Test:** `launch.submissions` and `launch.relaunch`. All seven cases failed before.
+- **Cost:** A pipe of over 64 MB is refused by `fdsm batch`.

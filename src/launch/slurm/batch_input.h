@@ -1,0 +1,16 @@
+// The standard input of `fdsm batch`. Rank 0 may run on any host, so each host gets all of it.
+#pragma once
+
+#include "system/fd.h"
+#include "system/result.h"
+
+namespace fdsm::launch {
+
+/// Waits for the end of a pipe or socket on standard input, and puts a file with its bytes in its place.
+[[nodiscard]] Result<> settle_batch_input();
+/// That file, or /dev/null.
+[[nodiscard]] const char* batch_input();
+/// For one host: at this process's offset, but with an offset of its own.
+[[nodiscard]] Fd open_batch_input();
+
+}  // namespace fdsm::launch
