@@ -8,7 +8,7 @@ It adds to [pinned-buffer.md](bugs/library/pinned-buffer.md), [remapped-under-th
 
 Four kinds of system call, made past libc, get round the mapping's protection. Three could still end in status 0, or in a checkpoint of wrong bytes.
 
-A job's result passes three points: a checkpoint, a detach and an exit. So the library looks for traces at those (`client/guard/vouching`), and kills the process if it finds one. Other calls pay nothing. A process that had no ring at the last look spends at most a fiftieth of its time on looking, so a checkpoint that follows another very closely is not checked for pins.
+A job's result passes three points: a checkpoint, a detach and an exit. So the library looks for traces at those (`client/guard/vouching`), and kills the process if it finds one. Other calls pay nothing.
 
 | call | tried | result |
 | --- | --- | --- |

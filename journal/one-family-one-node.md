@@ -58,6 +58,6 @@ A family is a process and the children that it forks while attached. `client/con
 
 ## What it cannot do
 
-A child that was forked before the first attach answers for itself: the library may not have been loaded then. A restore by any member gives up the stores of all.
+A child that was forked before the first attach answers for itself: the library may not have been loaded then. [A worker can ask to join](bugs/library/sync-skips-spawned-worker.md). A restore by any member gives up the stores of all.
 A process that closes its descriptors, calls `exec`, resets its limits, has no `/dev/shm` or `/proc` in common with its former self, and goes to another node has nothing left that tells it from a spawned program, and counts as one.
 `process_vm_writev` still has to tell a cluster from a running copy, so that question stays, in `client/nameplate`.

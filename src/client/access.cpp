@@ -222,12 +222,12 @@ int wait_at_least(Attachment& self, const Piece& word, std::uint64_t value) {
   return outcome == Outcome::ok ? over() : raw(outcome);
 }
 
-/// A load, where there can be one, since a read of a page that is lent would cost a save.
-int signed_word(Attachment& self, std::uint64_t offset, std::int64_t& word) {
-  const Mapping* const mapping = Mapping::current();
-  if (mapping == nullptr) return fdsm_read(&self, offset, &word, sizeof word);
-  word = std::atomic_ref{static_cast<std::int64_t*>(mapping->base())[offset / word_size]}.load();
-  return FDSM_OK;
+/// Where that takes no waiting. A read of a page that is lent would cost a save, and a load has no timeout.
+std::optional<std::uint64_t> word_at_hand(Attachment& self, std::uint64_t offset, const Piece& word,
+                                          bool has_arrived) {
+  if (const Direct::Turn direct = self.direct(); !(has_arrived && direct && direct->imports(word.page)))
+    return self.link->peek(word.page, word.offset);
+  return std::atomic_ref{static_cast<std::uint64_t*>(Mapping::current()->base())[offset / word_size]}.load();
 }
 
 // Nodes compare words without their signs, so this looks again and again while the word is negative.
@@ -235,8 +235,10 @@ int wait_for_signed(Attachment& self, std::uint64_t offset, const Piece& word, s
   const Caller::Whole whole{*self.link, self.timeout()};
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds{1})) {
     int code = value > 0 ? wait_at_least(self, word, value) : FDSM_OK;
-    std::int64_t now = 0;
-    if (code == FDSM_OK) code = signed_word(self, offset, now);
+    if (code != FDSM_OK) return code;
+    const std::optional<std::uint64_t> at_hand = word_at_hand(self, offset, word, value > 0);
+    auto now = static_cast<std::int64_t>(at_hand.value_or(0));
+    if (!at_hand) code = fdsm_read(&self, offset, &now, sizeof now);
     if (code != FDSM_OK || now >= value) return code;
     if (const Outcome standing = Caller{*self.link, {}}.standing(); standing != Outcome::ok)
       return raw(standing);

@@ -39,11 +39,13 @@ int fdsm_attach(const char* socket, fdsm_t** out) {
   return without_exceptions([&] { return attach(socket, out); });
 }
 
+void fdsm_serve_parent(void) { family::serve_parent(); }
+
 int fdsm_detach(fdsm_t* dsm) {
   return with_attachment(dsm, [&](Attachment& self) {
     if (self.link->inherited())
       return fail(Outcome::invalid, "a child of fork cannot use its parent's handle");
-    vouching::vouch(vouching::Occasion::end);
+    vouching::vouch();
     const Result<> output = self.private_state.keeps_files() ? KeptPath::finish_all() : Result<>{};
     // A detach that waits for a stalled node must not be stopped by the mapping's guard.
     const bool mapped = self.mapping != nullptr;

@@ -98,7 +98,7 @@ int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {
                            "out; repeat such a call at once"));
   }
   if (call.failure) occasion = Occasion::step_unprepared;
-  vouching::vouch(vouching::Occasion::checkpoint);
+  vouching::vouch();
   const int code = as_one_call(&self, [&](Attachment&) {
     const call::Checkpoint made{.purpose = call.purpose, .occasion = occasion, .copies = copies_of(call)};
     return see_out(self, call, call.all_have_come ? answer_node(self, made) : ask_node(self, made));
@@ -117,7 +117,7 @@ int checkpoint_alone(Attachment& self, OpenCall& call) {
     code = self.private_state.take(self, call.purpose.argument, call.taken);
   if (code != FDSM_OK) return code;
   call.has_private_state = call.taken != PrivateState::Taken::nothing;
-  vouching::vouch(vouching::Occasion::checkpoint);
+  vouching::vouch();
   return as_one_call(&self, [&](Attachment&) {
     return by_itself(self, [&](job::Participant& alone) {
       const auto asked = alone.take_part({.purpose = call.purpose, .copies = copies_of(call)});

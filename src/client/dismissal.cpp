@@ -13,24 +13,47 @@ namespace fdsm {
 namespace {
 
 constinit Next<int(pid_t, int)> next_kill{"kill"};
+constinit Next<int(int)> next_raise{"raise"};
 // Before any other initializer can step in front of it.
-[[gnu::constructor(101)]] void find_kill() { look_up_early(next_kill); }
+[[gnu::constructor(101)]] void find_kill() { look_up_early(next_kill, next_raise); }
 
-/// Nothing unless the signal may end it.
-std::optional<Farewell::Victim> as_victim(pid_t victim, int signal) {
-  using thread_timers::bit;
+using thread_timers::bit;
+
+bool may_end(int signal) {
   constexpr auto harmless = bit(SIGCHLD) | bit(SIGCONT) | bit(SIGSTOP) | bit(SIGTSTP) | bit(SIGTTIN) |
                             bit(SIGTTOU) | bit(SIGURG) | bit(SIGWINCH);
+  return signal > 0 && signal < NSIG && (bit(signal) & harmless) == 0;
+}
+
+bool is_fatal(const SignalActions& actions, int signal) {
+  return (bit(signal) & (actions.ignored | actions.caught)) == 0;
+}
+
+void note_victim(Farewell& farewell, pid_t victim, int signal) {
   constexpr auto requests_to_end = bit(SIGTERM) | bit(SIGINT) | bit(SIGQUIT);
-  if (signal <= 0 || signal >= NSIG) return std::nullopt;
-  const int before = errno;
-  const SignalActions actions = victim > 0 ? signal_actions_of(victim) : SignalActions{};
-  errno = before;
-  if ((bit(signal) & (harmless | actions.ignored) & ~requests_to_end) != 0) return std::nullopt;
-  return Farewell::Victim{.pid = victim == 0 ? -::getpgrp() : victim,
-                          .signal = static_cast<std::int16_t>(signal),
-                          .is_ignored = (bit(signal) & actions.ignored) != 0,
-                          .is_news = (bit(signal) & actions.caught & ~requests_to_end) != 0};
+  const SignalActions actions = signal_actions_of(victim);
+  if ((bit(signal) & actions.ignored & ~requests_to_end) != 0) return;
+  farewell.note_victim({.pid = victim,
+                        .signal = static_cast<std::int16_t>(signal),
+                        .is_fatal = is_fatal(actions, signal),
+                        .is_news = (bit(signal) & actions.caught & ~requests_to_end) != 0});
+}
+
+void note_group(Farewell& farewell, pid_t group, int signal) {
+  farewell.note_victim({.pid = -group, .signal = static_cast<std::int16_t>(signal)});
+  if (signal == SIGKILL) return;
+  for_each_process([&farewell, group, signal](pid_t one) {
+    if (::getpgid(one) == group && is_fatal(signal_actions_of(one), signal))
+      note_victim(farewell, one, signal);
+  });
+}
+
+/// An older kernel would not tell the node that this process has died of a signal that it has passed on.
+void note_own_signal(int signal) {
+  Farewell* const farewell = own_farewell();
+  if (struct sigaction now{}; farewell != nullptr && may_end(signal) &&
+                              ::sigaction(signal, nullptr, &now) == 0 && now.sa_handler == SIG_DFL)
+    farewell->last_signal = signal;
 }
 
 void on_ending_signal(int signal, siginfo_t* info, void* /*context*/) {
@@ -39,9 +62,12 @@ void on_ending_signal(int signal, siginfo_t* info, void* /*context*/) {
     return;
   Farewell* const farewell = own_farewell();
   const pid_t sender = info->si_code == SI_USER ? info->si_pid : 0;
-  if (farewell != nullptr && sender != 0 && sender != ::getpid() &&
-      (sender == ::getppid() || ::getpgid(sender) == ::getpgrp()))
-    farewell->dismissed = true;
+  if (farewell != nullptr && info->si_pid != ::getpid()) {
+    const pid_t group = ::getpgid(sender);
+    farewell->dismissed = sender != 0 && (sender == ::getppid() || group == ::getpgrp());
+    farewell->sender.pid = group < 0 ? sender : 0;
+    farewell->sender.time = boot_time();
+  }
   std::ignore = std::signal(signal, SIG_DFL);
   std::ignore = std::raise(signal);
 }
@@ -62,10 +88,23 @@ void listen_for_dismissal() {
 extern "C" {
 
 int kill(pid_t victim, int signal) noexcept {
-  if (Farewell* const farewell = own_farewell()) {
-    if (const auto meant = as_victim(victim, signal)) farewell->note_victim(*meant);
+  if (Farewell* const farewell = own_farewell(); farewell != nullptr && may_end(signal)) {
+    const int before = errno;
+    if (victim == ::getpid()) {
+      note_own_signal(signal);
+    } else if (victim > 0) {
+      note_victim(*farewell, victim, signal);
+    } else {
+      note_group(*farewell, victim == 0 ? ::getpgrp() : -victim, signal);
+    }
+    errno = before;
   }
   return next_kill(victim, signal);
+}
+
+int raise(int signal) noexcept {
+  note_own_signal(signal);
+  return next_raise(signal);
 }
 
 int killpg(pid_t group, int signal) noexcept {

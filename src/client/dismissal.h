@@ -1,5 +1,5 @@
 // Tells the node when one process of a rank ends another on purpose. A sender that has attached says so
-// itself, in `kill`. For any other, such as a shell, the receiver does.
+// itself, in `kill`. For any other, such as a shell, the receiver does. See also kill_commands.h.
 #pragma once
 
 namespace fdsm {

@@ -1,5 +1,6 @@
 #include "client/farewell.h"
 
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -16,6 +17,7 @@ namespace {
 constinit std::atomic<Farewell*> own{nullptr};
 /// A child has its parent's `own`, but not the memory. One of vfork has both.
 constinit std::atomic<int> owner{0};
+constinit std::atomic<unsigned> owners_depth{0};
 
 // Under exclusively().
 /// Never freed, and always within reach, or LeakSanitizer would make the program fail.
@@ -33,7 +35,7 @@ int true_status(int status) {
 }
 
 void note_exit(int status) {
-  if (status == 0) vouching::vouch(vouching::Occasion::end);
+  if (status == 0) vouching::vouch();
   Farewell* farewell = own_farewell();
   if (farewell == nullptr) return;
   farewell->status = status & 0xff;
@@ -67,6 +69,7 @@ void take_up(Farewell& farewell, Farewell::Role role, const job::Ticket& ticket)
   farewell.rank = ticket.rank;
   farewell.role = role;
   own = &farewell;
+  owners_depth = fork_depth();
   owner = ::getpid();
 }
 
@@ -85,6 +88,13 @@ void take_up(Farewell& farewell, Farewell::Role role, const job::Ticket& ticket)
 }  // namespace
 
 Farewell* own_farewell() { return owner == ::getpid() ? own.load() : nullptr; }
+
+Farewell* farewell_in_reach() {
+  // A child of a raw fork has the same depth, but not the memory.
+  const bool shares_memory = own != nullptr && owner == ::getppid() && owners_depth == fork_depth() &&
+                             ::msync(at<void>(word(own.load()) / page_size * page_size), 1, MS_ASYNC) == 0;
+  return shares_memory ? own.load() : own_farewell();
+}
 
 void forbid_success() {
   step_in_front_of_exits();

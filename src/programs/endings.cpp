@@ -110,7 +110,7 @@ void Endings::note_dismissals(std::uint32_t rank) {
   for (const auto& [id, killer] : watched_) {
     if (killer.rank != rank || killer.farewell->victim_count == 0) continue;
     for (auto& slot : killer.farewell->victims) {
-      const auto [pid, signal, is_ignored, is_news] = slot.exchange({});
+      const auto [pid, signal, is_fatal, is_news] = slot.exchange({});
       if (pid == 0) continue;
       // A driver that only looks on may be passing on a signal that it got.
       for (auto& [other, one] : watched_) {
@@ -120,7 +120,7 @@ void Endings::note_dismissals(std::uint32_t rank) {
         if (!meant || signal <= 0 || signal >= NSIG) continue;
         one.was_sent.set(signal);
         one.dismissed |= !is_news;
-        one.was_reached |= !is_news && !is_ignored;
+        one.was_reached |= is_fatal;
       }
     }
   }
@@ -152,22 +152,40 @@ std::optional<BadEnd> Endings::judge(const Watched& dead) const {
   return bad_end_of(dead.process.pid(), *dead.farewell, dead.process.exit(), answers);
 }
 
+bool Endings::was_ended_by_command(const Watched& dead) const {
+  const auto sent = [&](const Farewell::Command& command) { return command.includes(dead.farewell->sender); };
+  return std::ranges::any_of(ranks_.at(dead.rank).commands, sent) ||
+         std::ranges::any_of(watched_, [&](const auto& entry) {
+           return entry.second.rank == dead.rank &&
+                  std::ranges::any_of(entry.second.farewell->commands, sent);
+         });
+}
+
+bool Endings::was_dismissed(const Watched& dead) const {
+  const Farewell& farewell = *dead.farewell;
+  const auto was_sent = [&](int signal) { return signal > 0 && signal < NSIG && dead.was_sent[signal]; };
+  std::optional<Exit> end = dead.process.exit();
+  if (!end && farewell.exited) end = Exit{.code = farewell.status};
+  if (!end && farewell.last_signal != 0) end = Exit{.signal = farewell.last_signal};
+  if (farewell.dismissed || (end && was_sent(end->signal))) return true;
+  if (farewell.sender.pid != 0 && was_ended_by_command(dead)) return true;
+  if (!dead.dismissed) return false;
+  if (dead.was_sent[SIGKILL] || dead.outlasts_work || ranks_.at(dead.rank).has_exited) return true;
+  // A signal that it has outlived excuses neither a failure nor another's signal.
+  if (!end) return dead.was_reached;
+  if (end->signal == 0) return end->code == 0 || was_sent(end->code - 128);
+  return end->signal == farewell.last_signal && farewell.sender.time.load() == Time{} && !is_struck(*end);
+}
+
 void Endings::on_death(ProcessId id) {
   Watched& dead = watched_.at(id);
   const std::uint32_t number = dead.rank;
   const Role role = dead.role;
   Rank& rank = ranks_.at(number);
   note_dismissals(number);
-  // A signal that it has outlived does not excuse a failure or what struck it afterwards, while its rank was
-  // at work.
-  const int status = dead.farewell->exited ? dead.farewell->status.load() : 0;
-  const bool has_failed =
-      status != 0 && !(status > 128 && status - 128 < NSIG && dead.was_sent[status - 128]);
-  if (const std::optional<Exit> seen = dead.process.exit();
-      (has_failed || (seen ? is_struck(*seen) : !dead.was_reached)) && !dead.was_sent[SIGKILL] &&
-      !dead.outlasts_work && !rank.has_exited)
-    dead.dismissed = false;
-  dead.dismissed |= dead.farewell->dismissed || dead.was_sent[dead.process.exit().value_or(Exit{}).signal];
+  dead.dismissed = was_dismissed(dead);
+  std::ranges::copy(dead.farewell->commands, std::back_inserter(rank.commands));
+  std::erase_if(rank.commands, [now = boot_time()](const Farewell::Command& one) { return one.until < now; });
   const bool left_behind =
       Farewell::serves_parent(role) && (rank.has_exited || (dead.had_principal && !has_principal(number)));
   std::optional<BadEnd>& first = left_behind ? rank.left_behind : dead.has_worked ? rank.bad_end : rank.doubt;

@@ -44,7 +44,7 @@ class Endings {
     bool had_principal = false;    ///< Its rank did, when it attached.
     int group = 0;                 ///< When it began to work.
     bool dismissed = false;        ///< Another process of its rank has ended it on purpose.
-    bool was_reached = false;      ///< By such a signal that it does not ignore.
+    bool was_reached = false;      ///< By such a signal that it neither ignores nor handles.
     std::bitset<NSIG> was_sent{};  ///< By its rank.
     bool outlasts_work = false;    ///< It ran when one that had worked ended well.
   };
@@ -58,6 +58,7 @@ class Endings {
     std::optional<BadEnd> doubt{};
     /// Of a worker that had outlived the rank's programs. It counts if another attaches.
     std::optional<BadEnd> left_behind{};
+    std::vector<Farewell::Command> commands{};  ///< Of its processes that have gone.
   };
 
   /// Null for a process that is not watched, or whose pid this node cannot see.
@@ -65,6 +66,8 @@ class Endings {
   void forget(ProcessId id);
   /// Also before a process is watched, since it may have the pid of an earlier victim.
   void note_dismissals(std::uint32_t rank);
+  [[nodiscard]] bool was_ended_by_command(const Watched& dead) const;
+  [[nodiscard]] bool was_dismissed(const Watched& dead) const;
   void on_death(ProcessId id);
   [[nodiscard]] bool has_principal(std::uint32_t rank) const;
   [[nodiscard]] bool answers_for_rank(const Watched& one) const;

@@ -1,13 +1,12 @@
 """No binding hides a failure, or takes a negative word for a large one."""
 
 import contextlib
-import multiprocessing
+import signal
 import sys
 import unittest
 
 import fdsm
 from c_program import c_program
-from known_issue import known_issue
 from user import BUILD, FDSM, UserTest, attempt, run, socket_of
 
 FORTRAN = BUILD / "lib" / "libfdsm_fortran.a"
@@ -24,25 +23,6 @@ int main(int count, char** words) {
   };
   %s
 }
-"""
-
-SPAWNS = """
-import fdsm, multiprocessing, subprocess, sys
-def fill():
-    global cells
-    cells = fdsm.attach(sys.argv[1]).array("cells", 1)
-    cells[0] = 1
-if __name__ == "__main__":
-    block = fdsm.attach(sys.argv[1])
-    block.checkpoint(0)
-    (worker := multiprocessing.get_context("forkserver").Process(target=fill)).start()
-    worker.join()
-    restores = "import fdsm, sys; fdsm.attach(sys.argv[1]).restore()"
-    subprocess.run([sys.executable, "-c", restores, sys.argv[1]], check=True)
-    try:
-        block.sync()
-    except fdsm.Fenced:
-        print("fenced")
 """
 
 
@@ -74,6 +54,20 @@ class Failures(UserTest):
         self.assertEqual((self.repairs(), self.repairs()), (1, 0))
         self.assertEqual(self.cxx("try { std::lock_guard held{lock}; throw 1; } catch (int) {}"), (0, ""))
         self.assertEqual((self.repairs(), self.repairs()), (1, 0))
+
+    def test_closing_a_generator_or_exiting_with_0_is_no_death_unless_a_signal_cuts_in(self):
+        def rows():
+            with self.block.lock(7):
+                yield
+
+        next(generator := rows())
+        generator.close()
+        self.assertEqual(self.repairs(), 0)
+        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, lambda *_: sys.exit(0)))
+        for leave, argument, repairs in (sys.exit, 0, 0), (sys.exit, 1, 1), (signal.raise_signal, 10, 1):
+            with contextlib.suppress(SystemExit), self.block.lock(7):
+                leave(argument)
+            self.assertEqual(self.repairs(), repairs)
 
     def test_a_whole_section_inside_an_unwinding_destructor_tells_nothing(self):
         body = """struct Tidy { fdsm::Lock& lock; ~Tidy() { std::lock_guard held{lock}; } };
@@ -116,19 +110,31 @@ class Failures(UserTest):
         flags[0] = 3
         self.block.wait_at_least(self.block.offset_of(flags), 3)
 
-    def test_multiprocessing_gets_no_copy_of_a_view_unless_that_is_meant(self):
-        field = self.block.array("field", (2, 2))
-        ours, theirs = multiprocessing.Pipe()
-        self.assertRaises(TypeError, ours.send, field[1])
-        ours.send(field[1].copy())
-        self.assertEqual(list(theirs.recv()), [0, 0])
+    def test_a_word_that_rises_from_below_zero_ends_no_wait_for_more(self):
+        body = """
+            auto word = std::atomic_ref{block.array<long>("flags", 1)[0]};
+            word = -1;
+            std::jthread flips{[&](std::stop_token stop) { while (!stop.stop_requested()) word ^= -1; }};
+            const auto offset = block.offset_of(&block.array<long>("flags", 1)[0]);
+            block.set_timeout(std::chrono::milliseconds{10});
+            for (int turn = 0; turn < 100; ++turn)
+              CHECK(fdsm_wait_at_least_signed(block.handle(), offset, 5) == FDSM_UNAVAILABLE);
+            block.set_timeout({});
+        """
+        self.assertEqual(self.cxx(body), (0, ""))
+
+    def test_a_signed_wait_keeps_its_timeout_if_the_page_is_out_of_reach(self):
+        body = """
+            void* base;
+            CHECK(fdsm_map(block.handle(), &base) == FDSM_OK);
+            tell_nodes(SIGSTOP);
+            alarm(30);
+            block.set_timeout(std::chrono::milliseconds{100});
+            CHECK(fdsm_wait_at_least_signed(block.handle(), 8 << 20, 0) == FDSM_UNAVAILABLE);
+            _exit(0);
+        """
+        self.assertEqual(self.cxx(body), (0, ""))
 
     @unittest.skipUnless(FORTRAN.exists(), "it needs Fortran")
     def test_fortran_keeps_no_length_of_a_message_where_threads_share_it(self):
         self.assertNotIn("slen", run("nm", FORTRAN))
-
-    def test_a_sync_answers_for_a_worker_that_was_not_forked(self):
-        (self.folder / "spawns.py").write_text(SPAWNS)
-        output = run(sys.executable, self.folder / "spawns.py", socket_of(self.dir))
-        with known_issue("sync-skips-spawned-worker"):
-            self.assertIn("fenced", output)

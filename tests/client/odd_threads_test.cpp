@@ -119,6 +119,30 @@ void start_handler_in_a_wait_with_full_mask() {
   ::sigsuspend(&mask);
 }
 
+void start_handler_with_mask_by_number() {
+  std::array<std::uint64_t, 4> action{};
+  REQUIRE(::signal(SIGUSR1, [](int) { load_for_ever(); }) != SIG_ERR &&
+          ::syscall(SYS_rt_sigaction, SIGUSR1, nullptr, &action, 8) == 0);
+  action.back() = all_signals;
+  REQUIRE(::syscall(SYS_rt_sigaction, SIGUSR1, &action, nullptr, 8) == 0 && ::raise(SIGUSR1) == 0);
+}
+
+void start_handler_in_a_wait_by_number() {
+  constexpr std::uint64_t others = ~(std::uint64_t{1} << (SIGUSR1 - 1));
+  REQUIRE(::signal(SIGUSR1, [](int) { load_for_ever(); }) != SIG_ERR &&
+          ::syscall(SYS_rt_sigprocmask, SIG_BLOCK, &all_signals, nullptr, 8) == 0 && ::raise(SIGUSR1) == 0);
+  ::syscall(SYS_rt_sigsuspend, &others, 8);
+}
+
+void start_taking_every_signal() {
+  sigset_t mask{};
+  std::memset(&mask, 0xff, sizeof mask);
+  board->seen = *first_word;
+  for (const timespec nap{.tv_nsec = 20'000'000}; board->acknowledged == 0;)
+    ::sigtimedwait(&mask, nullptr, &nap);
+  load_for_ever();
+}
+
 void start_deaf() {
   REQUIRE(bare_syscall(SYS_rt_sigprocmask, SIG_BLOCK, &all_signals, nullptr, 8) == 0);
   load_for_ever();
@@ -265,6 +289,8 @@ INSTANTIATE_TEST_SUITE_P(Threads, OddThreads,
                                          Kind{"masked", start_masked}, Kind{"ignoring", start_ignoring},
                                          Kind{"handler_mask", start_handler_with_full_mask},
                                          Kind{"wait_mask", start_handler_in_a_wait_with_full_mask},
+                                         Kind{"handler_mask_by_number", start_handler_with_mask_by_number},
+                                         Kind{"wait_mask_by_number", start_handler_in_a_wait_by_number},
                                          Kind{"signalled", start_signalled},
                                          Kind{"signalled_c11", start_signalled_c11},
                                          Kind{"signalled_with_own_mask", start_signalled_with_own_mask}),
@@ -272,6 +298,12 @@ INSTANTIATE_TEST_SUITE_P(Threads, OddThreads,
 
 TEST(Threads, OneThatNoCallAnnouncedIsFoundWhenTheNodeStalls) {
   OddThread thread{start_hidden};
+  thread.rewrite(false);
+  EXPECT_TRUE(thread.reader().running()) << thread.reader().errors();
+}
+
+TEST(Threads, OneThatWaitsForEverySignalIsParkedWhenTheNodeStalls) {
+  OddThread thread{start_taking_every_signal};
   thread.rewrite(false);
   EXPECT_TRUE(thread.reader().running()) << thread.reader().errors();
 }

@@ -17,11 +17,13 @@ if __name__ == "__main__":
         pool.map(fill, range(8))
     print("sum", int(fdsm.attach().array("cells", 8).sum()))
 """
+# The sender of a signal has gone by the time that this `child` can look.
+STOPPED = """if (child := os.fork()) == 0: cells[3] = 1; die(signal.SIGSTOP); time.sleep(600)
+os.waitpid(child, os.WUNTRACED)"""
+GOES_ON = "os.kill(child, signal.SIGCONT); os.wait()"
 
 
 class Workers(Wrapped):
-    kernel_tells = True
-
     def test_they_may_exit_with_0_or_call_exec_and_their_parent_may_end_them(self):
         strike = "in_worker(lambda: os._exit(0)); in_worker(lambda: os.execlp('true', 'true'))\n"
         strike += "in_worker(lambda: ctypes.CDLL(None).execlp(b'test', b'test', b'x', None))\n"
@@ -88,7 +90,7 @@ class Workers(Wrapped):
     def test_also_through_a_pidfd_or_with_a_signal_that_they_pass_on_to_themselves(self):
         strike = "by_pidfd = lambda pid, how: signal.pidfd_send_signal(os.pidfd_open(pid), how)\n"
         strike += "signal.signal(1, lambda *_: (signal.signal(1, signal.SIG_DFL), signal.raise_signal(1)))\n"
-        strike += f"for kill, how in [(by_pidfd, 15), (os.kill, 1)][:{1 + self.kernel_tells}]:\n"
+        strike += "for kill, how in (by_pidfd, 15), (os.kill, 1):\n"
         strike += "  cells[3] = 0\n"
         strike += "  if (child := os.fork()) == 0: cells[3] = 1; [time.sleep(0.01) for _ in range(60000)]\n"
         strike += "  while not cells[3]: time.sleep(0.01)\n"
@@ -137,6 +139,26 @@ class Workers(Wrapped):
             strike += "cells[4] = 1; os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)"
             self.assert_restarts(self.job('exec "$@"', strike, ranks=1), 1)
 
+    def test_nor_does_one_that_it_has_handled(self):
+        handles = self.outlives(15, False).replace("signal.SIG_IGN", "lambda *_: cells.put(4, 1)")
+        as_group = handles.replace("import signal;", "os.setsid();").replace("os.kill(", "os.killpg(")
+        for strike in handles, as_group:
+            self.assert_restarts(self.job('exec "$@"', strike + "os.wait()", ranks=1), 1)
+
+    def test_a_parent_may_end_them_with_a_command(self):
+        strike = "import subprocess as s\n"
+        strike += "for run in os.system, lambda c: s.run(c.split()), lambda c: s.run(c, shell=True):\n"
+        strike += "  for command in 'kill', '/bin/kill':\n"
+        strike += f"    exec({STOPPED!r}); run('%s %d' % (command, child)); {GOES_ON}"
+        self.assert_ends(self.job('exec "$@"', strike, ranks=1), 0, "0 restarts")
+
+    def test_that_excuses_no_other_senders_signal(self):
+        strike = f"signal.signal(2, signal.SIG_IGN)\n{STOPPED}\n"
+        strike += "os.kill(child, 2); os.system('kill -0 %d' % child)\n"
+        strike += "stranger = 'import os; os.kill(%d, 15)' % child\n"
+        strike += f"os.spawnl(os.P_WAIT, sys.executable, sys.executable, '-c', stranger); {GOES_ON}"
+        self.assert_restarts(self.job('exec "$@"', strike, ranks=1), 1)
+
     def test_nor_its_failure(self):
         strike = self.outlives(2, False).replace("signal.raise_signal(signal.SIGKILL)", "os._exit(3)")
         self.assert_ends(self.job('exec "$@"', strike + "cells[4] = 1; os.wait()", ranks=1), 3, "status 3")
@@ -149,7 +171,5 @@ class Workers(Wrapped):
 
 
 class OnAnOlderKernel(Workers):
-    kernel_tells = False
-
     def command(self, *arguments):
         return [BUILD / "bin" / "test-silent-kernel", *super().command(*arguments)]

@@ -10,10 +10,10 @@ from . import archive
 from ._block import ArrayInfo, Block, attach
 from ._errors import Error, Fenced, HolderDied, Invalid, NotFound, Unavailable, Unknown
 from ._lock import Lock
-from ._pickling import refuse_views as _refuse_views
+from ._pickling import guard_copies as _guard_copies
 from ._tiles import Tile
 
-_refuse_views()
+_guard_copies()
 
 PAGE_SIZE = 4096
 

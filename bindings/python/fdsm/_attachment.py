@@ -55,8 +55,9 @@ class Attachment:
         if self._base is None:
             base = c_void_p()
             self.call(c.fdsm_map, base)
-            self._base = base.value
-        return self._base or 0
+            self._base = base.value or 0
+            _mappings.add(range(self._base, self._base + c.fdsm_size(self.handle)))
+        return self._base
 
     def view(
         self, name: str | None, offset: int, shape: tuple[int, ...], dtype: np.dtype[Any]
@@ -88,6 +89,11 @@ class _Region:
 
 # Of all attachments, since a forked child has its parent's views.
 _regions: WeakValueDictionary[int, _Region] = WeakValueDictionary()
+_mappings: set[range] = set()
+
+
+def lies_in_block(array: NDArray[Any]) -> bool:
+    return any(array.ctypes.data in mapping for mapping in tuple(_mappings))
 
 
 def _has_view(name: str) -> bool:

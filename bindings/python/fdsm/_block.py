@@ -24,6 +24,7 @@ from ._library import ArrayEntry, c
 from ._lock import Lock
 from ._protected import REFERENCES_TO_TEMPORARY, as_array, form_of
 from ._tiles import Box, Numbers, Tile, Where, ask_for_cells, release, tiling_of
+from ._workers import announce_worker
 
 _DETACH_LIMIT_MS = 1000
 _OPS = {"sum": 1, "min": 2, "max": 3}
@@ -85,10 +86,7 @@ class Block:
     """An attachment to this host's node. Thread-safe; calls release the GIL while they wait."""
 
     def __init__(self, socket: str | os.PathLike[str] | None = None) -> None:
-        # A pool ends its workers with SIGTERM.
-        pools = sys.modules.get("multiprocessing")
-        if pools and pools.current_process().daemon and "FDSM_RANK" in os.environ:
-            os.environ["FDSM_WORKER"] = "1"
+        announce_worker()
         handle = c_void_p()
         check(c.fdsm_attach(None if socket is None else text(socket), handle))
         self._attachment: Attachment | None = Attachment(handle.value or 0)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import threading
+import traceback
 import weakref
 from collections.abc import Callable
 from functools import partial
@@ -36,12 +37,30 @@ def _noting_with(exit_method: _Method) -> _Method:
     return cast(_Method, Noting())
 
 
+def _is_no_failure(error: BaseException | None) -> bool:
+    """Leaving a loop over a generator, or the section's own sys.exit(0), is like a `return`."""
+    if isinstance(error, SystemExit) and error.code in (None, 0):
+        return not _came_from_handler(error)
+    return isinstance(error, GeneratorExit)
+
+
+def _came_from_handler(error: BaseException) -> bool:
+    """A signal handler cuts in at any line. It is given the frame that it has interrupted."""
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+    for caller, frame in zip(frames, frames[1:]):
+        for value in frame.f_locals.values():
+            given = value if type(value) is tuple else (value,)
+            if any(one is caller for one in given):
+                return True
+    return False
+
+
 class Lock:
     """A fair lock, held by a process.
 
     If the last holder died inside, acquire() calls `repair` with the lock held, or else raises HolderDied.
     An exception there leaves the lock held, so that nobody takes the half-changed data for whole.
-    One that leaves a `with` tells the next holder, as a death does.
+    A failure that leaves a `with` tells the next holder, as a death does.
     """
 
     def __init__(self, block: Block, number: int, repair: Callable[[], object] | None = None) -> None:
@@ -113,5 +132,5 @@ class Lock:
         return self
 
     @_noting_with
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        self._leave(c.fdsm_unlock if kind is None else c.fdsm_abandon)
+    def __exit__(self, kind: object, error: BaseException | None = None, *_: object) -> None:
+        self._leave(c.fdsm_unlock if kind is None or _is_no_failure(error) else c.fdsm_abandon)

@@ -1,28 +1,58 @@
-"""Keeps multiprocessing from handing a copy of a view to a worker, whose stores would vanish."""
+"""multiprocessing sends a copy of a view. That is made read-only, since stores to it would vanish."""
 
 from __future__ import annotations
 
-import pickle
 from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ._attachment import _Region
+from ._attachment import lies_in_block
+from ._errors import Invalid
 
 
-def _reduce(array: NDArray[Any]) -> Any:
-    owner: object = array
-    while isinstance(owner, np.ndarray):
-        owner = owner.base
-    if isinstance(owner, _Region) and array.flags.writeable:
-        raise TypeError(
-            "another process would get a copy of this view of fdsm's block; "
-            "pass its indices, or view.copy() if a copy is meant"
+class CopyOfView(np.ndarray):  # type: ignore[type-arg]
+    """Says why it cannot be changed. What is computed from it is a plain array."""
+
+    def __setitem__(self, index: Any, value: Any) -> None:
+        _refuse_store(self)
+        super().__setitem__(index, value)
+
+    def __array_ufunc__(self, function: Any, method: Any, *inputs: Any, **options: Any) -> Any:
+        targets = inputs[:1] if method == "at" else options.get("out", ())
+        for target in targets:
+            _refuse_store(target)
+        options = {name: _plain(value) for name, value in options.items()}
+        return getattr(function, method)(*_plain(inputs), **options)
+
+
+def _plain(value: Any) -> Any:
+    if isinstance(value, tuple):
+        return tuple(map(_plain, value))
+    return np.asarray(value) if isinstance(value, CopyOfView) else value
+
+
+def _refuse_store(target: object) -> None:
+    if isinstance(target, CopyOfView) and not target.flags.writeable:
+        raise Invalid(
+            "this is a copy of another process's view of the block, so a store to it would be lost; "
+            "send indices, or view.copy() if a copy is meant"
         )
-    return array.__reduce_ex__(pickle.DEFAULT_PROTOCOL)
 
 
-def refuse_views() -> None:
-    ForkingPickler.register(np.ndarray, _reduce)
+def _read_only(copy: NDArray[Any]) -> NDArray[Any]:
+    copy.flags.writeable = False
+    return copy.view(CopyOfView) if type(copy) is np.ndarray else copy
+
+
+def guard_copies() -> None:
+    earlier = getattr(ForkingPickler, "reducer_override", lambda *_: NotImplemented)
+
+    def reduce(pickler: ForkingPickler, value: object) -> Any:
+        if isinstance(value, np.ndarray) and value.flags.writeable and lies_in_block(value):
+            return _read_only, (value.copy(order="K"),)
+        return earlier(pickler, value)
+
+    # Unlike ForkingPickler.register, this sees subclasses.
+    setattr(ForkingPickler, "reducer_override", reduce)

@@ -8,6 +8,8 @@
 
 **Fix.** `fdsm_abandon` unlocks as a death does, and both use it when an exception leaves the section. The node marks the lock as the call arrives, so a later plain unlock tells the next holder too.
 
+**What a tester of the fix found.** Leaving a loop over a generator, and `sys.exit(0)`, counted as deaths. They now unlock plainly. An exit from a signal handler still tells the next holder, since it cuts in at any line. A handler is known by being given the frame that it has interrupted.
+
 **Test.** `bindings.failures`.
 
 **Cost.** A change of contract: a program that throws through sections on purpose needs a `repair`.

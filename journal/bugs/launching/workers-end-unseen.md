@@ -23,9 +23,9 @@ So every sound way to go had to leave word:
 
 **Tried first, on paper.** Excusing every SIGTERM needs the kernel's word again, and tools that free memory send that signal first.
 
-**Not covered.** Before Linux 6.15, a worker that handles its parent's SIGTERM, works on and is then killed passes for dismissed.
+**See also** [handled-signal-excuses-kill.md](../library/handled-signal-excuses-kill.md) and [kill-command-fails-job.md](../library/kill-command-fails-job.md).
 
-**What a tester of the fix found.** A parent's `sigqueue` or `pidfd_send_signal`, and a SIGHUP that the worker raised again, were no dismissals. They are now. And a signal that a worker had outlived excused its later failure. A `kill` or `pkill` command still counts as from outside: it has mostly gone before the worker can look, and then is just like an operator's.
+**What a tester of the fix found.** A parent's `sigqueue` or `pidfd_send_signal`, and a SIGHUP that the worker raised again, were no dismissals. They are now. And a signal that a worker had outlived excused its later failure.
 
 **Test.** `launch.workers`, and `launch.workers_old_kernel`, in which the kernel never tells how a process ended.
 

@@ -8,6 +8,8 @@
 
 **Fix.** The library takes the signal out in `sigaction`, `sigsuspend`, `ppoll` and its fortified twin, `pselect`, both `epoll_pwait`s, `setcontext` and `swapcontext`. As it maps the block, it does so for the handlers that are there already.
 
-**Test.** `Threads/OddThreads.*/handler_mask` and `wait_mask`.
+The same masks could still be set through `syscall()`, and `sigwait`, `sigtimedwait` and `signalfd` took the signal in place of its handler. All now leave it out.
+
+**Test.** `Threads/OddThreads.*/handler_mask*` and `wait_mask*`, and `Threads.OneThatWaitsForEverySignal*`.
 
 **Cost.** None to speak of.

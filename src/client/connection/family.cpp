@@ -10,8 +10,10 @@
 
 #include "channel/ledger.h"
 #include "channel/stake.h"
+#include "client/connection/family_file.h"
 #include "client/connection/held_locks.h"
 #include "client/connection/node_link.h"
+#include "system/robust_mutex.h"
 #include "system/unix_socket.h"
 
 namespace fdsm::family {
@@ -31,8 +33,6 @@ struct Entry {
 };
 
 namespace {
-
-constexpr const char* file_name = "fdsm-family";
 
 /// The node of the family's last mapping or lock.
 struct Home {
@@ -60,6 +60,9 @@ constinit FileMark file;
 constinit std::atomic<Time> answered;      ///< The latest stores that this process has had an answer for.
 constinit std::atomic<unsigned> links{0};  ///< Its parent's count too, in a child of fork.
 
+constinit std::atomic<pid_t> worker{0};            ///< This process, if it serves its parent.
+constinit std::atomic<bool> between_tasks{false};  ///< That worker has detached its last handle.
+
 constinit stake::Holder holder;  ///< This process, while it has a record.
 
 /// The ledger's entries are shared by pids that are far apart, or in different namespaces.
@@ -83,48 +86,27 @@ void note_what_was_told() {
 
 bool has_stores() { return record.load()->ledger.open() || record.load()->stores_unseen; }
 
-// A lock of this kind is kept by an exec and by no child. So it tells a member's next program from one that
-// was spawned with the descriptor.
-struct flock own_byte() {
-  return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = ::getpid(), .l_len = 1};
-}
-
-void mark_as_member() {
-  const auto byte = own_byte();
-  ::fcntl(descriptor(), F_SETLK, &byte);
-}
-
-bool is_marked(int fd) {
-  auto byte = own_byte();
-  return ::fcntl(fd, F_OFD_GETLK, &byte) == 0 && byte.l_type != F_UNLCK && byte.l_pid == ::getpid();
-}
-
 void leave() {
   if (descriptor() >= 0) ::close(descriptor());
   file = {};
   record = nullptr;
 }
 
+/// It answers for those children, so it stays in their family.
+constinit std::atomic<bool> has_forked{false};
+[[maybe_unused]] const int sees_forks = ::pthread_atfork(
+    [] {
+      if (links != 0) has_forked = true;
+    },
+    nullptr, nullptr);
+
 [[maybe_unused]] const bool passes_to_child = run_in_children([] {
   new (&finding) std::mutex;
   if (links == 0) return leave();
-  mark_as_member();
+  mark_as_member(descriptor());
   holder = stake::Holder::self();
   note_what_was_told();
 });
-
-int kept_by_exec() {
-  std::error_code error;
-  for (std::filesystem::directory_iterator next{"/proc/self/fd", error}, end; !error && next != end;
-       next.increment(error)) {
-    std::error_code closed;
-    const int fd = std::stoi(next->path().filename());
-    if (std::filesystem::read_symlink(*next, closed).native().find(file_name) != std::string::npos &&
-        is_marked(fd))
-      return fd;
-  }
-  return -1;
-}
 
 void hold(Fd found) {
   ::fcntl(found.get(), F_SETFD, 0);
@@ -149,8 +131,34 @@ void activate(Record& family) {
   stake::put(holder.pid, holder, family.name);
 }
 
-Result<> find(Fd offered) {
-  const std::lock_guard lock{finding};
+bool is_attached_only_to(Record& family, std::uint64_t node_start) {
+  const auto elsewhere = [&](Entry& entry) { return entry.counts() && entry.node_start != node_start; };
+  return std::ranges::any_of(family.in_use(), &Entry::counts) &&
+         std::ranges::none_of(family.in_use(), elsewhere);
+}
+
+void end_visit() {
+  Record* const visited = record;
+  leave();
+  ::munmap(visited, sizeof(Record));
+}
+
+bool visit_parent(std::uint64_t node_start) {
+  if (worker != ::getpid() || !adopt(parents_file())) return false;
+  if (!is_attached_only_to(*record, node_start)) return end_visit(), false;
+  // Earlier losses are the parent's to hear of.
+  raise_to(answered, record.load()->ledger.lost);
+  return true;
+}
+
+/// Under `finding`.
+Result<> find(Fd offered, std::uint64_t node_start) {
+  // A worker with nothing left to answer for chooses anew, since its next task may be on another node.
+  if (between_tasks.exchange(false) && links == 0 && record != nullptr) {
+    offered = {};
+    stake::withdraw(holder);
+    end_visit();
+  }
   if (record != nullptr) {
     std::uint64_t name = 0;
     if (descriptor() < 0 && ::pread(offered.get(), &name, sizeof name, offsetof(Record, name)) > 0 &&
@@ -172,6 +180,7 @@ Result<> find(Fd offered) {
     }
     leave();
   }
+  if (!at_stake && visit_parent(node_start)) return {};
   auto fresh = create_memory_file(file_name, sizeof(Record));
   FDSM_TRY(fresh);
   FDSM_TRY(adopt(std::move(*fresh)));
@@ -188,11 +197,7 @@ Entry* take_entry(Record& family) {
   }
   const std::size_t index = family.used++;
   if (index >= family.entries.size()) return nullptr;
-  pthread_mutexattr_t kind{};
-  ::pthread_mutexattr_init(&kind);
-  ::pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED);
-  ::pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
-  ::pthread_mutex_init(&family.entries[index].held, &kind);
+  make_robust(family.entries[index].held);
   ::pthread_mutex_lock(&family.entries[index].held);
   return &family.entries[index];
 }
@@ -232,15 +237,17 @@ Member::~Member() {
 }
 
 Result<> Member::enter(Fd offered) {
+  std::unique_lock lock{finding};
   // Closing any descriptor of the file takes the mark away, so this comes first.
-  FDSM_TRY(find(std::move(offered)));
-  mark_as_member();
+  FDSM_TRY(find(std::move(offered), link_.node_start()));
+  mark_as_member(descriptor());
   Record& family = *record;
   // Twice, so that one which is sure to be refused does not get another's lock refused meanwhile.
   FDSM_TRY(check_others());
   entry_ = take_entry(family);
   if (entry_ == nullptr) return fail("this process and its forked children have 16,384 handles already");
   ++links;
+  lock.unlock();
   entry_->tied = false;
   entry_->node_start = link_.node_start();
   entry_->node = raw(link_.node());
@@ -253,9 +260,8 @@ Result<> Member::enter(Fd offered) {
     FDSM_TRY(send_with_files(link_.socket(), std::as_bytes(std::span{token}), files));
   // A child has its hidden handle whether or not it has any use for the block. If it stores, its node
   // activates it.
-  if (const std::lock_guard lock{finding};
-      link_.role() != NodeLink::Role::heir || !link_.channel().seen_by_node)
-    activate(family);
+  lock.lock();
+  if (link_.role() != NodeLink::Role::heir || !link_.channel().seen_by_node) activate(family);
   link_.channel().holder = holder;
   link_.channel().family_name = family.name;
   link_.channel().process_name = process_name();
@@ -305,6 +311,7 @@ void Member::will_map() const {
 
 void Member::detached() const {
   link_.channel().detached = true;
+  between_tasks = worker == ::getpid() && links == 1 && !has_forked;
   raise_to(record.load()->ledger.settled, stored_before_);
   const auto ties = [this](Entry& other) { return &other != entry_ && other.counts() && other.tied; };
   if (std::ranges::none_of(record.load()->in_use(), ties)) record.load()->stores_unseen = false;
@@ -325,6 +332,8 @@ bool Member::has_lost_stores() const {
   const Ledger& ledger = record.load()->ledger;
   return link_.channel().came_after_loss || ledger.lost.load() > ledger.settled.load();
 }
+
+void serve_parent() { worker = ::getpid(); }
 
 void settle(Channel& channel, Time stored) {
   if (stored == Time{}) return;

@@ -3,7 +3,8 @@
 // locks has all its handles on one node.
 //
 // What it must know of itself lies in a memory file, which fork shares. An exec keeps it, but a child
-// that had neither attached nor stored then starts a family of its own.
+// that had neither attached nor stored then starts a family of its own. A spawned worker takes the file from
+// its parent, and is a guest until it has detached.
 #pragma once
 
 #include <atomic>
@@ -61,6 +62,8 @@ class Member {
   Time stored_before_{};  ///< Names the family's stores when it entered.
 };
 
+/// Makes this process such a worker.
+void serve_parent();
 /// A call on that channel has confirmed the stores of that name, or told of their loss.
 void settle(Channel& channel, Time stored);
 /// That of the node where the family maps or locks.

@@ -30,7 +30,7 @@ std::atomic<unsigned> forks{0};
 std::atomic<unsigned> library_threads{0};
 std::atomic<bool> exiting{false};
 std::atomic<std::uint64_t> own_name{0};
-constinit std::array<void (*)(), 16> child_handlers{};
+constinit std::array<void (*)(), 64> child_handlers{};
 
 // Before the library's other initializers, whose handlers rely on it.
 [[gnu::constructor(101)]] void see_forks() { ::pthread_atfork(nullptr, nullptr, begin_child); }

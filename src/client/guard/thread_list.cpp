@@ -122,16 +122,16 @@ bool has_forked_without_exec() {
   return (number_in<unsigned>(rest, 10) & forked_without_exec) != 0;
 }
 
-Rings look_at_rings(bool (*matches)(std::uintptr_t, std::size_t)) {
-  Rings rings;
+bool any_buffer_of_a_ring(bool (*matches)(std::uintptr_t, std::size_t)) {
+  bool found = false;
   for_each_entry("/proc/self/fd", [&](int folder, const char* entry) {
     std::array<char, 32> target{};
     if (::readlinkat(folder, entry, target.data(), target.size() - 1) < 0 ||
         std::string_view{target.data()} != "anon_inode:[io_uring]")
       return;
-    rings = {.exist = true, .match = rings.match || any_buffer_of(entry, matches)};
+    found = found || any_buffer_of(entry, matches);
   });
-  return rings;
+  return found;
 }
 
 std::optional<ThreadStatus> status_of(ListedThread thread) {
@@ -156,6 +156,17 @@ SignalActions signal_actions_of(int pid) {
   const ThreadFile status{pid, "status", "/proc"};
   return {.ignored = number_in<std::uint64_t>(status.after("\nSigIgn:\t"), 16),
           .caught = number_in<std::uint64_t>(status.after("\nSigCgt:\t"), 16)};
+}
+
+void for_each_process(const std::function<void(int)>& visit) {
+  for_each_entry("/proc", [&](int, const char* entry) {
+    if (const int pid = number_in<int>(entry, 10); pid != 0) visit(pid);
+  });
+}
+
+int newest_pid() {
+  const ThreadFile load{0, "../../../loadavg"};
+  return number_in<int>(load.text().substr(load.text().rfind(' ') + 1), 10);
 }
 
 bool timers_are_scarce() {

@@ -30,6 +30,9 @@ struct SignalActions {
 };
 /// Of any process. All are the default if it cannot be seen.
 [[nodiscard]] SignalActions signal_actions_of(int pid);
+void for_each_process(const std::function<void(int)>& visit);
+/// The pid that the kernel has given out last, or zero.
+[[nodiscard]] int newest_pid();
 
 /// The descriptors that the process has ever had room for, and its threads.
 [[nodiscard]] int most_descriptors_and_threads();
@@ -43,12 +46,8 @@ struct SignalActions {
 void for_each_descriptor(const std::function<void(int)>& visit);
 [[nodiscard]] bool has_forked_without_exec();
 
-struct Rings {
-  bool exist = false;
-  bool match = false;
-};
-/// The process's instances of io_uring, and whether `matches` is true of some buffer that one has registered.
-[[nodiscard]] Rings look_at_rings(bool (*matches)(std::uintptr_t start, std::size_t bytes));
+/// Whether `matches` is true of some buffer that the process has registered with io_uring.
+[[nodiscard]] bool any_buffer_of_a_ring(bool (*matches)(std::uintptr_t start, std::size_t bytes));
 
 struct FutexWait {
   std::uintptr_t address = 0;

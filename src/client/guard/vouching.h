@@ -2,17 +2,13 @@
 // a trace, for which the process is ended before it can pass for a success.
 #pragma once
 
-#include <cstdint>
-
 namespace fdsm::vouching {
 
 /// For each mapping, with its userfaultfd.
 void begin(int userfault);
 
-enum class Occasion : std::uint8_t { checkpoint, end };
-
-/// The end is a detach, or an exit with status 0. Returns only if there is no such trace. Safe in a signal
-/// handler.
-void vouch(Occasion occasion);
+/// Before a checkpoint, a detach, or an exit with status 0. Returns only if there is no such trace. Safe in a
+/// signal handler.
+void vouch();
 
 }  // namespace fdsm::vouching

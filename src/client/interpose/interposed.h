@@ -20,7 +20,7 @@ namespace fdsm {
 /// For a library that was loaded after libc. False if some calls may still go straight to libc.
 [[nodiscard]] bool step_in_front_of_libc();
 
-/// Likewise for `_exit`, `exec` and `kill`, which a rank needs even if it maps nothing.
+/// Likewise for the calls that end processes or run commands, which a rank needs even if it maps nothing.
 void step_in_front_of_exits();
 
 /// For the libraries that pin memory, which a program may have linked or loaded before this one.
@@ -32,7 +32,7 @@ void bind_to_own_pinners(std::uintptr_t address);
 void bind_to_present_versions(std::optional<std::uintptr_t> address = {});
 /// The present version of a function, in the objects after the library. Null if they have none.
 [[nodiscard]] void* next_definition(const char* name);
-/// For the OpenMP runtimes that are loaded.
+/// For the OpenMP runtimes and copies of libatomic that are loaded.
 void step_in_front_of_openmp();
 /// Steps in front of both kinds, and of those that are loaded later.
 void follow_loading();
@@ -72,6 +72,8 @@ int with_relay(const sigevent* event, int failure, Call&& call) {
 [[nodiscard]] std::span<const char* const> calls_on_locks();
 long futex_call(const Arguments& arguments);
 
+/// Nothing unless the call could keep the guard's signal from a thread.
+std::optional<long> call_with_mask(long number, Arguments arguments);
 /// Nothing unless it is a file call with a buffer in the block.
 std::optional<long> file_call_on_block(long number, const Arguments& arguments);
 /// Advice on the block that changes no byte, so that it is as right to do nothing.

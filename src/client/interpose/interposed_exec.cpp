@@ -3,9 +3,11 @@
 #include <unistd.h>
 
 #include <cstdarg>
+#include <tuple>
 
 #include "client/farewell.h"
 #include "client/interpose/interposed.h"
+#include "client/kill_commands.h"
 
 namespace fdsm {
 namespace {
@@ -23,6 +25,8 @@ constinit Next<int(int, const char*, Strings, Strings, int)> next_execveat{"exec
 
 template <class Function, class... Argument>
 int leave_by(Next<Function>& exec, Argument... arguments) {
+  // Only execveat has two arguments before the list.
+  note_command(std::get < sizeof...(Argument) == 3 ? 1 : 2 > (std::tuple{arguments...}));
   Farewell* const farewell = own_farewell();
   if (farewell != nullptr) farewell->left = true;
   const int failure = exec(arguments...);

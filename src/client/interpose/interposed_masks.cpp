@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/select.h>
+#include <sys/syscall.h>
 #include <ucontext.h>
 
 #include "client/guard/thread_timers.h"
@@ -22,9 +23,12 @@ constinit Next<int(pollfd*, nfds_t, const timespec*, const sigset_t*, std::size_
     "__ppoll_chk"};
 constinit Next<int(const ucontext_t*)> next_setcontext{"setcontext"};
 constinit Next<int(ucontext_t*, const ucontext_t*)> next_swapcontext{"swapcontext"};
-[[maybe_unused]] const bool found_masks_early =
-    look_up_early(next_sigaction, next_sigsuspend, next_ppoll, next_pselect, next_epoll_pwait,
-                  next_setcontext, next_swapcontext, next_epoll_pwait2, next_checked_ppoll);
+constinit Next<int(const sigset_t*, int*)> next_sigwait{"sigwait"};
+constinit Next<int(const sigset_t*, siginfo_t*, const timespec*)> next_sigtimedwait{"sigtimedwait"};
+constinit Next<int(int, const sigset_t*, int)> next_signalfd{"signalfd"};
+[[maybe_unused]] const bool found_masks_early = look_up_early(
+    next_sigwait, next_sigtimedwait, next_signalfd, next_sigaction, next_sigsuspend, next_ppoll, next_pselect,
+    next_epoll_pwait, next_setcontext, next_swapcontext, next_epoll_pwait2, next_checked_ppoll);
 
 /// True if it had to change the mask. sigdelset refuses this signal.
 bool admit_parking(sigset_t& mask) {
@@ -42,12 +46,61 @@ int with_mask(Next<Function>& call, const sigset_t* mask, Argument... earlier) {
   return call(earlier..., &copy);
 }
 
+sigset_t without_parking(sigset_t mask) {
+  admit_parking(mask);
+  return mask;
+}
+
 const ucontext_t* admitting(const ucontext_t* context) {
   admit_parking(const_cast<ucontext_t*>(context)->uc_sigmask);
   return context;
 }
 
 }  // namespace
+
+std::optional<long> call_with_mask(long number, Arguments arguments) {
+  constexpr auto parking = thread_timers::bit(thread_timers::park_signal);
+  std::array<std::uintptr_t, 4> copy{};
+  // The kernel's mask is one word, and the last of its four for an action.
+  const auto call = [&](std::uintptr_t& address, std::size_t words = 1) -> std::optional<long> {
+    if (address == 0) return std::nullopt;
+    std::copy_n(at<const std::uintptr_t>(address), words, copy.begin());
+    copy[words - 1] &= ~parking;
+    address = word(copy.data());
+    return unchecked_syscall(number, arguments);
+  };
+  const auto first = static_cast<int>(arguments[0]);
+  switch (number) {
+    case SYS_rt_sigprocmask:
+      // With a bad first argument, the call is a test of an address.
+      return (first == SIG_BLOCK || first == SIG_SETMASK) && arguments[3] == sizeof parking
+                 ? call(arguments[1])
+                 : std::nullopt;
+    case SYS_rt_sigaction:
+      if (first != thread_timers::park_signal) return call(arguments[1], copy.size());
+      return unchecked_syscall(number, {arguments[0], 0, arguments[2], arguments[3]});
+    case SYS_rt_sigsuspend:
+    case SYS_rt_sigtimedwait:
+      return call(arguments[0]);
+    case SYS_signalfd:
+    case SYS_signalfd4:
+      return call(arguments[1]);
+    case SYS_ppoll:
+      return call(arguments[3]);
+    case SYS_epoll_pwait:
+    case SYS_epoll_pwait2:
+      return call(arguments[4]);
+    case SYS_pselect6:
+    case SYS_io_pgetevents: {
+      if (arguments[5] == 0) return std::nullopt;
+      auto mask_and_size = *at<const std::array<std::uintptr_t, 2>>(arguments[5]);
+      arguments[5] = word(&mask_and_size);
+      return call(mask_and_size[0]);
+    }
+    default:
+      return std::nullopt;
+  }
+}
 
 void admit_parking_in_handlers() {
   for (int signal = 1; signal < NSIG; ++signal) {
@@ -68,6 +121,24 @@ int sigaction(int signal, const struct sigaction* action, struct sigaction* befo
 }
 
 int sigsuspend(const sigset_t* mask) { return with_mask(next_sigsuspend, mask); }
+
+// These would take the signal in place of its handler.
+int sigwait(const sigset_t* mask, int* signal) {
+  const sigset_t copy = without_parking(*mask);
+  return next_sigwait(&copy, signal);
+}
+
+int sigtimedwait(const sigset_t* mask, siginfo_t* info, const timespec* limit) {
+  const sigset_t copy = without_parking(*mask);
+  return next_sigtimedwait(&copy, info, limit);
+}
+
+int sigwaitinfo(const sigset_t* mask, siginfo_t* info) { return sigtimedwait(mask, info, nullptr); }
+
+int signalfd(int file, const sigset_t* mask, int flags) noexcept {
+  const sigset_t copy = without_parking(*mask);
+  return next_signalfd(file, &copy, flags);
+}
 
 int ppoll(pollfd* files, nfds_t count, const timespec* limit, const sigset_t* mask) {
   return with_mask(next_ppoll, mask, files, count, limit);

@@ -1,10 +1,14 @@
 // Serves OpenMP's locks in the block. One runtime keeps only an index into a table of its process there, and
 // another sleeps where no other node could wake it. A process may have several, each with its own locks.
+// It also stands in front of their emulated atomics, and counts libatomic as a runtime.
 #include <algorithm>
+#include <bit>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "client/connection/process.h"
+#include "client/interpose/emulated_atomics.h"
 #include "client/interpose/interposed.h"
 #include "client/interpose/loaded_object.h"
 #include "client/interpose/task_locks.h"
@@ -49,66 +53,93 @@ consteval std::size_t entry_of(std::string_view name) {
   return static_cast<std::size_t>(std::ranges::find(functions, name, &Function::name) - functions.begin());
 }
 
+/// The last four are libatomic's, which take a size and then the object.
+constexpr std::array<std::string_view, 6> atomics{"GOMP_atomic_start", "GOMP_atomic_end",
+                                                  "__atomic_load",     "__atomic_store",
+                                                  "__atomic_exchange", "__atomic_compare_exchange"};
+
 // Each binary Python package may bring its own.
 constexpr std::size_t most_runtimes = 128;
-constexpr std::size_t entries_a_runtime = 2 * functions.size();
+constexpr std::size_t first_atomic = 2 * functions.size();
+constexpr std::size_t entries_a_runtime = first_atomic + atomics.size();
 constinit std::array<OpenMpCall*, most_runtimes * entries_a_runtime> originals{};
 
-[[gnu::noinline]] int serve(void* lock, std::uintptr_t hint, std::size_t entry) {
+int serve_lock(void* lock, std::uintptr_t hint, std::size_t entry) {
   if (!in_block(lock)) return originals[entry](lock, hint);
   const auto own = std::span{originals}.subspan(entry - entry % entries_a_runtime);
   const TaskLocks runtime{own[entry_of("omp_init_nest_lock")], own[entry_of("omp_set_nest_lock")],
                           own[entry_of("omp_unset_nest_lock")], own[entry_of("omp_test_nest_lock")],
                           own[entry_of("omp_destroy_nest_lock")]};
-  return functions[entry % functions.size()].on_block(lock, runtime);
+  return functions[entry % entries_a_runtime % functions.size()].on_block(lock, runtime);
 }
 
-template <std::size_t entry>
-int stand_in(void* lock, std::uintptr_t hint) {
-  return serve(lock, hint, entry);
+using Word = std::uintptr_t;
+using AnyCall = int(Word, Word, Word, Word, Word, Word);
+
+[[gnu::noinline]] int serve(const Arguments& arguments, std::size_t entry) {
+  const std::size_t index = entry % entries_a_runtime;
+  if (index < first_atomic) return serve_lock(at<void>(arguments[0]), arguments[1], entry);
+  if (index == first_atomic + 1) emulated_atomics::end_section();
+  if (index > first_atomic + 1) emulated_atomics::check_object(at<void>(arguments[1]), arguments[0]);
+  const int result = std::apply(std::bit_cast<AnyCall*>(originals[entry]), arguments);
+  if (index == first_atomic) emulated_atomics::begin_section();
+  return result;
+}
+
+template <std::size_t entry, class... Words>
+int stand_in(Words... arguments) {
+  return serve({arguments...}, entry);
 }
 
 constexpr auto stand_ins = []<std::size_t... entry>(std::index_sequence<entry...>) {
-  return std::array<OpenMpCall*, originals.size()>{stand_in<entry>...};
+  return std::array<AnyCall*, originals.size()>{stand_in<entry>...};
 }(std::make_index_sequence<originals.size()>{});
 
-/// The entry of the function by which a runtime is known.
-constexpr std::size_t telltale = entry_of("omp_set_lock");
-
-/// Null unless the object is a runtime: libgomp, libomp, libiomp5, libnvomp, or a Python package's copy.
-OpenMpCall* telltale_of(const LoadedObject& object) {
-  const std::string_view file = object.path().substr(object.path().rfind('/') + 1);
-  return file.find("omp") == std::string_view::npos
-             ? nullptr
-             : reinterpret_cast<OpenMpCall*>(object.function(functions[telltale].name));
+std::string name_of(std::size_t index) {
+  if (index >= first_atomic) return std::string{atomics[index - first_atomic]};
+  return std::string{functions[index % functions.size()].name} + (index < functions.size() ? "" : "_");
 }
 
-bool is_stand_in(OpenMpCall* function) { return std::ranges::find(stand_ins, function) != stand_ins.end(); }
+/// The entries of the functions by which a runtime is known.
+constexpr std::array telltales{entry_of("omp_set_lock"), entries_a_runtime - 1};
+
+/// Null unless the object is a runtime: libgomp, libomp, libiomp5, libnvomp, libatomic, or a copy of one.
+void* telltale_of(const LoadedObject& object) {
+  const std::string_view file = object.path().substr(object.path().rfind('/') + 1);
+  if (file.starts_with("libatomic")) return object.function(name_of(telltales[1]));
+  return file.find("omp") == std::string_view::npos ? nullptr : object.function(name_of(telltales[0]));
+}
+
+bool is_stand_in(void* function) {
+  return std::ranges::find(stand_ins, reinterpret_cast<AnyCall*>(function)) != stand_ins.end();
+}
+
+bool has_entries(void* runtime, std::size_t first) {
+  return runtime != nullptr && std::ranges::any_of(telltales, [&](std::size_t index) {
+           return word(runtime) == word(originals[first + index]) ||
+                  word(runtime) == word(stand_ins[first + index]);
+         });
+}
 
 /// Those that the runtime has been given, or else those of no runtime that is still loaded.
-std::size_t first_entry_for(OpenMpCall* runtime) {
+std::size_t first_entry_for(void* runtime) {
   for (std::size_t first = 0; first < originals.size(); first += entries_a_runtime) {
-    if (originals[first + telltale] == runtime) return first;
+    if (has_entries(runtime, first)) return first;
   }
   for (std::size_t first = 0; first < originals.size(); first += entries_a_runtime) {
-    const auto has_them = [&](const LoadedObject& object) {
-      OpenMpCall* const other = telltale_of(object);
-      return other != nullptr &&
-             (other == originals[first + telltale] || other == stand_ins[first + telltale]);
-    };
+    const auto has_them = [&](const LoadedObject& object) { return has_entries(telltale_of(object), first); };
     if (!any_loaded_object(has_them)) return first;
   }
   end_process("it has too many OpenMP runtimes for their locks to be served");
 }
 
 void add_routes(const LoadedObject& object, std::vector<Route>& routes) {
-  OpenMpCall* const runtime = telltale_of(object);
+  void* const runtime = telltale_of(object);
   if (runtime == nullptr || is_stand_in(runtime)) return;
   const std::size_t first = first_entry_for(runtime);
   for (std::size_t index = 0; index < entries_a_runtime; ++index) {
-    const std::string name = functions[index % functions.size()].name;
-    void* const original = object.function(index < functions.size() ? name : name + "_");
-    if (is_stand_in(reinterpret_cast<OpenMpCall*>(original))) continue;  // Another thread is at it too.
+    void* const original = object.function(name_of(index));
+    if (is_stand_in(original)) continue;  // Another thread is at it too.
     originals[first + index] = reinterpret_cast<OpenMpCall*>(original);
     routes.push_back({original, reinterpret_cast<void*>(stand_ins[first + index])});
   }

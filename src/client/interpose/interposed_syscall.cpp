@@ -36,18 +36,6 @@ long clone_guarded(std::uint64_t flags, Create&& create) {
   return thread;
 }
 
-long change_mask_but_for_parking(Arguments arguments) {
-  using thread_timers::SignalMask;
-  if (arguments[1] == 0 || arguments[3] != sizeof(SignalMask) ||
-      static_cast<int>(arguments[0]) == SIG_UNBLOCK) {
-    return unchecked_syscall(SYS_rt_sigprocmask, arguments);
-  }
-  const SignalMask mask =
-      *at<const SignalMask>(arguments[1]) & ~thread_timers::bit(thread_timers::park_signal);
-  arguments[1] = word(&mask);
-  return unchecked_syscall(SYS_rt_sigprocmask, arguments);
-}
-
 bool shares_nothing(std::uint64_t flags) { return (flags & (CLONE_VM | CLONE_FILES)) == 0; }
 
 bool forks(long number, const Arguments& arguments) {
@@ -70,12 +58,8 @@ struct ForkedStart {
 
 long checked(long number, const Arguments& arguments) {
   const auto call = [&] { return unchecked_syscall(number, arguments); };
-  // Also before the block is mapped, since a mask lasts. With a bad first argument, the call is a test of an
-  // address.
-  if (number == SYS_rt_sigprocmask && static_cast<unsigned>(arguments[0]) <= SIG_SETMASK)
-    return change_mask_but_for_parking(arguments);
-  if (number == SYS_rt_sigaction && static_cast<int>(arguments[0]) == thread_timers::park_signal)
-    return unchecked_syscall(number, {arguments[0], 0, arguments[2], arguments[3]});
+  // Also before the block is mapped, since a mask lasts.
+  if (const std::optional<long> result = call_with_mask(number, arguments)) return *result;
   if (number == SYS_process_vm_readv || number == SYS_process_vm_writev)
     return copy_between_processes(number, arguments);
   if (forks(number, arguments)) {

@@ -32,7 +32,8 @@ constexpr std::array interposed{"pthread_create", "_Fork",          "thrd_create
                                 "aio_write",      "aio_fsync",      "lio_listio",     "syscall",
                                 "sigaction",      "sigsuspend",     "ppoll",          "pselect",
                                 "epoll_pwait",    "epoll_pwait2",   "__ppoll_chk",    "setcontext",
-                                "swapcontext",    "mlock",          "mprotect",       "pkey_mprotect",
+                                "swapcontext",    "sigwait",        "sigtimedwait",   "sigwaitinfo",
+                                "signalfd",       "mlock",          "mprotect",       "pkey_mprotect",
                                 "read",           "write",          "pread",          "pwrite",
                                 "readv",          "writev",         "preadv",         "pwritev",
                                 "preadv2",        "pwritev2",       "recv",           "send",
@@ -249,8 +250,8 @@ bool divert(std::span<const Route> routes) { return divert(routes, {}); }
 
 void step_in_front_of_exits() {
   [[maybe_unused]] static const bool done =
-      divert_libc(std::array{"_exit", "kill", "killpg", "execve", "execveat", "fexecve", "execv", "execvp",
-                             "execvpe", "execl", "execle", "execlp"});
+      divert_libc(std::array{"_exit", "kill", "killpg", "raise", "system", "waitpid", "execve", "execveat",
+                             "fexecve", "execv", "execvp", "execvpe", "execl", "execle", "execlp"});
 }
 
 bool step_in_front_of_libc() {
