@@ -229,9 +229,10 @@ tl::unexpected<Error> refuse(const std::string& cause, const std::string& remedy
 }  // namespace
 
 Member::~Member() {
-  if (entry_ == nullptr) return;
+  if (!counted_) return;
   const std::lock_guard lock{finding};
   --links;
+  if (entry_ == nullptr) return;
   if (!has_stores() && !has_missed_a_loss() && std::ranges::none_of(record.load()->in_use(), &Entry::counts))
     stake::withdraw(holder);
 }
@@ -240,14 +241,15 @@ Result<> Member::enter(Fd offered) {
   std::unique_lock lock{finding};
   // Closing any descriptor of the file takes the mark away, so this comes first.
   FDSM_TRY(find(std::move(offered), link_.node_start()));
+  ++links;
+  counted_ = true;
+  lock.unlock();
   mark_as_member(descriptor());
   Record& family = *record;
   // Twice, so that one which is sure to be refused does not get another's lock refused meanwhile.
   FDSM_TRY(check_others());
   entry_ = take_entry(family);
   if (entry_ == nullptr) return fail("this process and its forked children have 16,384 handles already");
-  ++links;
-  lock.unlock();
   entry_->tied = false;
   entry_->node_start = link_.node_start();
   entry_->node = raw(link_.node());

@@ -56,6 +56,7 @@ class Member {
   [[nodiscard]] Result<> check_others();
 
   NodeLink& link_;
+  bool counted_ = false;
   Entry* entry_ = nullptr;
   std::mutex mutex_;
   std::atomic<bool> tied_{false};
