@@ -6,7 +6,7 @@
 namespace fdsm::storage {
 namespace {
 
-#ifdef __x86_64__
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)  // The choice is made before that has started.
 __attribute__((target_clones("avx2", "default")))
 #endif
 void mix(std::span<std::byte> into, std::span<const std::byte> block) {

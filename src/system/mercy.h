@@ -11,7 +11,7 @@ class AtProgramsMercy {
   static constexpr int nobody = -2;
 
   /// `statm` is the program's open /proc/self/statm, if that is at hand.
-  explicit AtProgramsMercy(int statm = -1) { of_this_thread().store(statm, std::memory_order_relaxed); }
+  explicit AtProgramsMercy(int statm = -1) { of_this_thread().store(statm, std::memory_order_release); }
   AtProgramsMercy(const AtProgramsMercy&) = delete;
   AtProgramsMercy& operator=(const AtProgramsMercy&) = delete;
   ~AtProgramsMercy() { of_this_thread().store(nobody, std::memory_order_relaxed); }

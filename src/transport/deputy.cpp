@@ -167,7 +167,7 @@ bool Deputy::node_is_held_up(Time now) {
 }
 
 bool Deputy::program_makes_headway(Time now) {
-  const int statm = at_programs_mercy_.load(std::memory_order_relaxed);
+  const int statm = at_programs_mercy_.load(std::memory_order_acquire);
   if (statm < 0) return false;
   const Time turn = last_turn_.load(std::memory_order_relaxed);
   if (holdup_.statm != statm || holdup_.turn != turn) holdup_ = {.statm = statm, .turn = turn};

@@ -1,14 +1,14 @@
 # fdsm_user_test(NAME FILE [CLASS name] [PROCESSORS count] [TIMEOUT seconds] [ONLY_WITH configuration] [SANITIZED]
-#                [ALSO_UNLENT])
+#                [ALSO_UNLENT] [LONG])
 #
 # Registers a Python unittest file that uses the built product as a user would. See user.py. Neither Python nor
 # a user's own build can load a library with sanitizers, so only a test that just starts programs is SANITIZED.
-# ALSO_UNLENT adds NAME.unlent, in which every job is given --no-lending.
+# ALSO_UNLENT adds NAME.unlent, in which every job is given --no-lending. A LONG test starts early.
 function(fdsm_user_test name file)
   if(NOT FDSM_PYTHON)
     message(FATAL_ERROR "The tests need Python with NumPy (Debian: python3-numpy), or -DFDSM_TESTS=OFF")
   endif()
-  cmake_parse_arguments(test "SANITIZED;ALSO_UNLENT" "CLASS;PROCESSORS;TIMEOUT;ONLY_WITH" "" PROCESSORS 4 TIMEOUT 300 ${ARGN})
+  cmake_parse_arguments(test "SANITIZED;ALSO_UNLENT;LONG" "CLASS;PROCESSORS;TIMEOUT;ONLY_WITH" "" PROCESSORS 3 TIMEOUT 300 ${ARGN})
   get_filename_component(module ${file} NAME_WE)
   string(JOIN . tests ${module} ${test_CLASS})
   add_test(NAME ${name} COMMAND ${FDSM_PYTHON} -B -m unittest -v ${tests} CONFIGURATIONS ${test_ONLY_WITH})
@@ -16,6 +16,9 @@ function(fdsm_user_test name file)
   list(JOIN path : path)
   set_tests_properties(${name} PROPERTIES ENVIRONMENT "FDSM_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${path}"
                                           PROCESSORS ${test_PROCESSORS} TIMEOUT ${test_TIMEOUT})
+  if(test_LONG)
+    set_tests_properties(${name} PROPERTIES COST 100)
+  endif()
   if(NOT test_SANITIZED)
     set_tests_properties(${name} PROPERTIES LABELS no-sanitizer)
   endif()
