@@ -18,3 +18,12 @@ A job's result passes three points: a checkpoint, a detach and an exit. So the l
 | `MADV_REMOVE` | A rank that empties a page and exits at once, with its node paused | Contained as it is: the node stops when it goes on, so the attempt is lost. Four such jobs, with and without restores, ended with 1 or 137. Keeping the node up would need a release of its shards with saves outstanding, and was not built |
 
 Holding all threads until the verdict was the first plan for signal 33. It can deadlock: a new thread sleeps, with all signals blocked, on a lock that its parked creator holds.
+
+## Two more attempts
+
+Both were built as small programs, and failed.
+
+| way | for | result |
+| --- | --- | --- |
+| `PR_SET_SYSCALL_USER_DISPATCH`, which turns every system call outside libc's code into a `SIGSYS`. It needs no privilege and ends at `exec` | Pins, `MAP_FIXED`, masks and `MADV_REMOVE` alike | It refused a raw `madvise` on the block. But the kernel kills a thread that has `SIGSYS` blocked, and exempts only one range of code. libgomp and the loader make their own calls. So it killed an OpenMP program that blocks signals, and a timer's callback that calls `dlopen`, where libc itself has blocked them. It would not see a driver's `ioctl` either |
+| A timer with `SIGSTOP`, which no mask holds back | A thread that blocks signal 33 | `SIGCONT` discards a pending stop. The process ran on past its time in 20 of 20 pauses, also with the timer repeating every 10 µs |

@@ -78,6 +78,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
           },
           [&](const call::Sync& sync) {
             after_stores();
+            families_.rank_begins_sync(pending.process, id);
             if (sync.whole_node) pending.mark = coherence_.frames().save_all();
           },
           [&](const call::Lock& lock) { locks_.acquire(pending.process, id, lock); },
@@ -164,6 +165,7 @@ bool Processes::proceed(CallId id, Pending& pending, Process& process) {
         !(coherence_.frames().saved(pending.mark.value_or(0)) && checkpoints_.await_commit()))
       return false;
     if (process.attempt != 0) pending.confirms = families_.has_only_inherited(pending.process);
+    families_.rank_has_synced(pending.process, id);
     finish(id, {.value = lost_stores_of_});
     return true;
   }

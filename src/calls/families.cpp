@@ -46,8 +46,12 @@ Families::Handles Families::of_family(ProcessId handle) const {
   return handles;
 }
 
+Families::Member& Families::member_of(ProcessId handle) {
+  return *std::ranges::find(family_of(handle).members, handle, &Member::handle);
+}
+
 void Families::count_stores(ProcessId handle, bool counts) {
-  Member& member = *std::ranges::find(family_of(handle).members, handle, &Member::handle);
+  Member& member = member_of(handle);
   if (std::exchange(member.counts, counts) != counts) context_.ports.memory.hold_stores(handle, counts);
 }
 
@@ -74,17 +78,38 @@ void Families::will_store(ProcessId handle) {
 }
 
 void Families::rank_will_store(ProcessId handle, PageId page) {
-  auto& after = std::ranges::find(family_of(handle).members, handle, &Member::handle)->stored_after;
+  Member& member = member_of(handle);
+  member.synced = false;
+  if (std::exchange(member.first_sync, {})) context_.ports.memory.hold_stores(handle, false);
+  auto& after = member.stored_after;
   after = std::ranges::max({after.value_or(Rewind{}), tenancies_.last_restore(context_.layout.shard_of(page)),
                             Rewind{.number = context_.era.rewound}},
                            {}, &Rewind::number);
 }
 
+void Families::rank_begins_sync(ProcessId handle, CallId sync) {
+  Member& member = member_of(handle);
+  if (!member.stored_after || member.first_sync) return;
+  member.first_sync = sync;
+  context_.ports.memory.hold_stores(handle, true);
+}
+
+void Families::rank_has_synced(ProcessId handle, CallId sync) {
+  Member& member = member_of(handle);
+  if (!member.first_sync || *member.first_sync > sync) return;
+  member.stored_after.reset();
+  member.synced = true;
+}
+
+bool Families::is_synced(ProcessId handle) const {
+  return names_.contains(handle) &&
+         std::ranges::find(family_of(handle).members, handle, &Member::handle)->synced;
+}
+
 // Its saves are not followed, so all count as made now.
 void Families::inherit(ProcessId handle, bool attempt_has_ended) {
   Family& family = family_of(handle);
-  const auto after =
-      std::exchange(std::ranges::find(family.members, handle, &Member::handle)->stored_after, {});
+  const auto after = std::exchange(member_of(handle).stored_after, {});
   if (!after) return;
   Save save{*after, context_.interval({})};
   for (std::uint32_t index = 0; index < context_.layout.shards(); ++index) {

@@ -34,6 +34,11 @@ class Families {
   void count_stores(ProcessId handle, bool counts);
   void will_store(ProcessId handle);
   void rank_will_store(ProcessId handle, PageId page);
+  /// Around a rank's sync, whose success leaves nothing to inherit unless the rank has stored since its
+  /// start.
+  void rank_begins_sync(ProcessId handle, CallId sync);
+  void rank_has_synced(ProcessId handle, CallId sync);
+  [[nodiscard]] bool is_synced(ProcessId handle) const;
   /// Puts the stores of a rank that ends without a detach on the account.
   void inherit(ProcessId handle, bool attempt_has_ended);
   /// Makes the family's next store come as a fault, since a page that is only writable shows nothing. Returns
@@ -69,6 +74,8 @@ class Families {
     std::uint64_t process = 0;
     bool counts = false;
     std::optional<Rewind> stored_after{};  ///< For a rank: a restore that came before its last store.
+    std::optional<CallId> first_sync{};    ///< Since that store. The next one then comes as a fault.
+    bool synced = false;
   };
   /// The last save of a family's stores. No restore undoes an earlier one and leaves this.
   struct Save {
@@ -91,6 +98,7 @@ class Families {
 
   [[nodiscard]] Family& family_of(ProcessId handle) { return families_.at(names_.at(handle)); }
   [[nodiscard]] const Family& family_of(ProcessId handle) const { return families_.at(names_.at(handle)); }
+  [[nodiscard]] Member& member_of(ProcessId handle);
   void open(Family& family, ProcessId handle);
   void close(Family& family);
   void watch(Family& family);

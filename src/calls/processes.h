@@ -58,6 +58,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void call(ProcessId id, CallId call_id, Call call);
   void cancel(CallId id) override;
   [[nodiscard]] std::optional<Time> confirmable() const { return confirmable_; }
+  [[nodiscard]] bool is_synced(ProcessId id) const { return families_.is_synced(id); }
   void confirm(ProcessId id, Time stored) { families_.confirmed(id, stored); }
 
   /// Ends what waits for a shard that has lost three keepers' disks. A restore passes over one whose keepers

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/time.h>
 #include <unistd.h>
 
 #include <charconv>
@@ -22,6 +23,23 @@ constexpr rlim_t limit_for(int pid, std::uint64_t family, rlim_t hard) {
   const auto own = static_cast<rlim_t>(pid);
   if (hard == RLIM_INFINITY) return rlim_t{0x7fd5} << 48 | own << 24 | (family & family_bits);
   return hard == 0 ? RLIM_INFINITY : own % hard;
+}
+
+constexpr time_t least_interval = 0x7f00'0000;
+
+std::optional<std::uint64_t> family_in_timer() {
+  itimerval timer{};
+  ::getitimer(ITIMER_VIRTUAL, &timer);
+  const auto family = static_cast<std::uint64_t>(timer.it_interval.tv_sec - least_interval);
+  return family <= family_bits ? std::optional{family} : std::nullopt;
+}
+
+/// An exec keeps the interval, and no child inherits it. A timer that runs is the program's.
+void set_interval(time_t seconds) {
+  itimerval timer{};
+  if (::getitimer(ITIMER_VIRTUAL, &timer) != 0 || timerisset(&timer.it_value)) return;
+  timer.it_interval = {.tv_sec = seconds};
+  ::setitimer(ITIMER_VIRTUAL, &timer, nullptr);
 }
 
 std::string link_prefix(std::uint64_t pid_namespace) {
@@ -61,7 +79,10 @@ Holder Holder::self() {
   return {space.st_ino, leading_number<std::uint64_t>(std::string_view{status}.substr(at)), ::getpid()};
 }
 
+void carry(std::uint64_t family) { set_interval(least_interval + static_cast<time_t>(family & family_bits)); }
+
 void put(int process, const Holder& holder, std::uint64_t family) {
+  if (process == ::getpid()) carry(family);
   if (rlimit limit{}; process != 0 && ::prlimit(process, RLIMIT_LOCKS, nullptr, &limit) == 0) {
     limit.rlim_cur = limit_for(holder.pid, family, limit.rlim_max);
     ::prlimit(process, RLIMIT_LOCKS, &limit, nullptr);
@@ -80,12 +101,19 @@ void withdraw(const Holder& self) {
     limit.rlim_cur = limit.rlim_max;
     ::setrlimit(RLIMIT_LOCKS, &limit);
   }
+  if (family_in_timer()) set_interval(0);
   clear(self);
 }
 
 bool held(const Holder& self, std::optional<std::uint64_t> family) {
   const std::string name = family_named_by(link_of(self));
   if (!name.empty() && (!family || name == std::to_string(*family))) return true;
+  if (const auto carried = family_in_timer(); carried && (!family || carried == (*family & family_bits)))
+    return true;
+  return is_in_limit(self, family);
+}
+
+bool is_in_limit(const Holder& self, std::optional<std::uint64_t> family) {
   rlimit limit{};
   return ::getrlimit(RLIMIT_LOCKS, &limit) == 0 &&
          limit.rlim_cur == limit_for(self.pid, family.value_or(limit.rlim_cur), limit.rlim_max);

@@ -1,7 +1,8 @@
 // A process may close its family's file and call exec, and then meet a node that has never heard of it. So
-// while it may have stores to answer for, it has a stake, in two places that outlast both. A link in /dev/shm
-// outlasts whatever it does to itself. Its soft limit on file locks, of which Linux makes no use, goes with
-// it to another root or container.
+// while it may have stores to answer for, it has a stake, in three places that outlast both. A link in
+// /dev/shm outlasts whatever it does to itself. Its soft limit on file locks, of which Linux makes no use,
+// goes with it to another root or container. So does the interval of its idle ITIMER_VIRTUAL, which a script
+// that resets limits leaves alone.
 #pragma once
 
 #include <cstdint>
@@ -20,9 +21,13 @@ struct Holder {
 
 /// `process` is the holder's pid as the caller sees it, or zero if it sees none.
 void put(int process, const Holder& holder, std::uint64_t family);
+/// The part that only the holder itself can put. Safe in a signal handler.
+void carry(std::uint64_t family);
 void withdraw(const Holder& self);
 /// Whether the caller has one in that family, or else in any.
 [[nodiscard]] bool held(const Holder& self, std::optional<std::uint64_t> family = {});
+/// The same by the limit alone. Safe in a signal handler.
+[[nodiscard]] bool is_in_limit(const Holder& self, std::optional<std::uint64_t> family);
 
 /// Removes the link of a holder that has exited.
 void clear(const Holder& holder);

@@ -49,6 +49,7 @@ Result<bool> prepare_for_guard() {
         "the library was loaded after libc, and this system forbids rebinding the program's calls; set "
         "LD_PRELOAD=libfdsm.so.0");
   }
+  step_in_front_of_exits();
   return sees_threads = *sees;
 }
 

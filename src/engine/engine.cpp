@@ -334,6 +334,8 @@ void Engine::detach(ProcessId process, bool synced) {
   parts_->inputs.emplace_back([this, process, synced] { parts_->processes.detach(process, synced); });
 }
 
+bool Engine::is_synced(ProcessId process) const { return parts_->processes.is_synced(process); }
+
 void Engine::fault(ProcessId process, PageId page, Access access) {
   parts_->inputs.emplace_back(Parts::Fault{process, page, access});
 }

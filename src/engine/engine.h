@@ -70,6 +70,8 @@ class Engine {
   /// The process is gone, or has unmapped the block for good. Its calls get no answers, its stores are saved,
   /// and its locks pass on as a dead holder's. It has `synced` if a sync after its last store has succeeded.
   void detach(ProcessId process, bool synced = false);
+  /// For a rank: a sync has saved its last store.
+  [[nodiscard]] bool is_synced(ProcessId process) const;
   /// A thread waits for access that the page does not give. The core answers by changing the Memory.
   void fault(ProcessId process, PageId page, Access access);
   void prefetch(ProcessId process, PageId first, std::uint64_t pages, Access access);

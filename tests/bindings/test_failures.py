@@ -7,7 +7,7 @@ import unittest
 
 import fdsm
 from c_program import c_program
-from user import BUILD, FDSM, UserTest, attempt, run, socket_of
+from user import BUILD, FDSM, UserTest, attempt, python_on, run, socket_of
 
 FORTRAN = BUILD / "lib" / "libfdsm_fortran.a"
 CXX = r"""
@@ -34,9 +34,12 @@ class Failures(UserTest):
         run(FDSM, "cluster", "up", "--dir", self.dir, "-n", 5, "--size", "16M", "--lease", "20s")
         self.block = self.enterContext(fdsm.attach(socket_of(self.dir, 1)))
 
+    def others(self):
+        return [(self.dir / f"node-{node}" / "pid").read_text().strip() for node in (2, 3, 4)]
+
     def cxx(self, body):
         """It may pause three other nodes, which go on afterwards."""
-        nodes = [(self.dir / f"node-{node}" / "pid").read_text().strip() for node in (2, 3, 4)]
+        nodes = self.others()
         program = c_program(self.folder, CXX % body, "-std=c++20", compiler="c++")
         try:
             return attempt(program, socket_of(self.dir), *nodes)
@@ -98,6 +101,13 @@ class Failures(UserTest):
             tell_nodes(SIGSTOP);
         """)
         self.assertEqual((status, "may not have been saved" in output), (1, True), output)
+
+    def test_stores_after_a_close_have_no_time_limit_that_the_program_did_not_set(self):
+        code = "view = block.array('late', 1); block.close(); view[0] = 1; import subprocess as s\n"
+        code += f"s.run(['kill', '-STOP', *(nodes := {self.others()})])\n"
+        code += "s.Popen(['sh', '-c', 'sleep 2; kill -CONT $*', 'sh', *nodes])"
+        with python_on(self.dir, 0, code) as program:
+            self.assertEqual(program.finish(), (0, ""))
 
     def test_a_negative_word_of_a_signed_array_is_below_zero(self):
         flags = self.block.array("flags", 1, "int64")

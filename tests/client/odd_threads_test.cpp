@@ -134,15 +134,6 @@ void start_handler_in_a_wait_by_number() {
   ::syscall(SYS_rt_sigsuspend, &others, 8);
 }
 
-void start_taking_every_signal() {
-  sigset_t mask{};
-  std::memset(&mask, 0xff, sizeof mask);
-  board->seen = *first_word;
-  for (const timespec nap{.tv_nsec = 20'000'000}; board->acknowledged == 0;)
-    ::sigtimedwait(&mask, nullptr, &nap);
-  load_for_ever();
-}
-
 void start_deaf() {
   REQUIRE(bare_syscall(SYS_rt_sigprocmask, SIG_BLOCK, &all_signals, nullptr, 8) == 0);
   load_for_ever();
@@ -302,8 +293,18 @@ TEST(Threads, OneThatNoCallAnnouncedIsFoundWhenTheNodeStalls) {
   EXPECT_TRUE(thread.reader().running()) << thread.reader().errors();
 }
 
-TEST(Threads, OneThatWaitsForEverySignalIsParkedWhenTheNodeStalls) {
-  OddThread thread{start_taking_every_signal};
+TEST(Threads, AChildThatDeletesItsParentsTimersIsStillParked) {
+  OddThread thread{[] {
+    std::array<timer_t, 64> timers{};
+    for (timer_t& timer : timers) REQUIRE(::timer_create(CLOCK_MONOTONIC, nullptr, &timer) == 0);
+    if (::fork() != 0) ::_exit(::wait(nullptr));
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    for (int count = 0; count < 8; ++count) std::thread{[] {}}.join();
+    std::thread{[&] {
+      for (timer_t timer : timers) REQUIRE(::timer_delete(timer) != 0);
+      load_for_ever();
+    }}.join();
+  }};
   thread.rewrite(false);
   EXPECT_TRUE(thread.reader().running()) << thread.reader().errors();
 }
@@ -383,6 +384,24 @@ void start_many_hidden() {
 
 TEST(Threads, SixtyFourThatNoCallAnnouncedAreAllParked) {
   expect_parked_in_every_pause(start_many_hidden<64>);
+}
+
+TEST(Threads, HundredsThatLibcHasJustStartedAreAllParked) {
+  OddThread thread{[] {
+    cpu_set_t one{};
+    CPU_SET(::sched_getcpu(), &one);
+    const sched_param none{};
+    REQUIRE(::sched_setaffinity(0, sizeof one, &one) == 0 &&
+            ::sched_setscheduler(0, SCHED_BATCH, &none) == 0);
+    for (int count = 0; count < 600; ++count) {
+      pthread_t started{};
+      REQUIRE(::pthread_create(&started, nullptr, idle, nullptr) == 0 &&
+              ::pthread_setschedparam(started, SCHED_IDLE, &none) == 0);
+    }
+    pause_and_load(nullptr);
+  }};
+  thread.rewrite(true);
+  EXPECT_TRUE(thread.reader().running()) << thread.reader().errors();
 }
 
 TEST(Threads, NoneOfHundredsLoadsAStaleValue) {

@@ -13,7 +13,7 @@ from known_issue import known_issue
 from user import FDSM, UserTest, cluster, run, socket_of
 
 PROGRAM = """
-import ctypes, glob, os, resource, sys, time, fdsm
+import ctypes, glob, os, resource, signal, sys, time, fdsm
 socket, *steps = sys.argv[1:]
 library, handle = ctypes.CDLL("libfdsm.so.0"), ctypes.c_void_p()  # Block.close would sync first.
 def store():
@@ -104,6 +104,8 @@ for done, step in enumerate(steps, 1):
         resource.setrlimit(10, (resource.getrlimit(10)[1],) * 2)
     elif step == "lose-link":
         os.unlink(*glob.glob(f"/dev/shm/fdsm-stake-{os.stat('/proc/self/ns/pid').st_ino}-{os.getpid()}-*"))
+    elif step == "clear-timer":
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
     elif step == "move":
         socket = socket.replace("node-0", "node-2")
     elif step == "pause":
@@ -186,7 +188,12 @@ class Detach(UserTest):
         self.assertEqual(self.answer(steps, restart), "fenced")
 
     def test_or_both(self) -> None:
-        answer = self.answer("store close exec reset-limit lose-link pause move attach sync")
+        for steps in "store", "store in-child store-again":
+            steps += " close exec reset-limit lose-link pause move attach sync attach sync"
+            self.assertEqual(self.answer(steps), "fenced confirmed")
+
+    def test_or_clears_its_timer_too(self) -> None:
+        answer = self.answer("store close exec reset-limit lose-link clear-timer pause move attach sync")
         self.assertIn(answer, ("fenced", "confirmed"))
         with known_issue("exec-loses-family"):
             self.assertEqual(answer, "fenced")

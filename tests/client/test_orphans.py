@@ -4,7 +4,6 @@ import sys
 from multiprocessing.connection import Listener
 
 import fdsm
-from known_issue import known_issue
 from user import FDSM, Background, UserTest, cluster, run, socket_of
 
 PLACE = 1 << 20
@@ -21,8 +20,10 @@ if os.fork() != 0:
     block.map()[{PLACE}] = 42
     if ending == "detaches":
         block.close()
-    if ending == "syncs":
+    if "syncs" in ending:
         block.sync()
+    if "stores" in ending:
+        block.map()[{PLACE}] = 43
     os.kill(os.getpid(), signal.SIGKILL)
 os.setsid()
 for stream in range(3):
@@ -75,6 +76,7 @@ class Orphans(UserTest):
         self.assertTrue(self.confirms_undone_store("cleared", "--lending", "detaches"))
 
     def test_nor_does_one_that_has_synced(self):
-        goes_on = self.confirms_undone_store("cleared", "--lending", "syncs")
-        with known_issue("orphan-fenced-for-synced-stores"):
-            self.assertTrue(goes_on)
+        self.assertTrue(self.confirms_undone_store("cleared", "--lending", "syncs"))
+
+    def test_unless_it_has_stored_again(self):
+        self.assertFalse(self.confirms_undone_store("cleared", "--lending", "syncs and stores"))

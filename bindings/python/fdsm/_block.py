@@ -121,8 +121,9 @@ class Block:
 
     def _abandon(self) -> None:
         if self._attachment is not None:
-            # Nothing can interrupt the detach, so it must not wait for ever on a cluster that is gone.
-            c.fdsm_set_timeout(self._attachment.handle, _DETACH_LIMIT_MS)
+            # Nothing can interrupt the detach, so after Ctrl-C or a failure it must not wait for ever.
+            if not self._saved:
+                c.fdsm_set_timeout(self._attachment.handle, _DETACH_LIMIT_MS)
             self._attachment.callbacks.clear()
             self._attachment = None
 

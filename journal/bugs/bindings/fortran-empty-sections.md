@@ -13,6 +13,7 @@
 assumed-rank argument. The descriptors were compared: `v(3:1)` has that of `x(*)`, and an empty `pack` that of `x(0:*)`. To clamp these would turn the refusal of an
 assumed size into a sum that is silently left out. So they stay refused, unless another axis is empty, the array has gaps or the address is null.
 gfortran's own descriptors were compared too, since they keep the bounds that C's lose. They are the same, word for word, so one procedure for all ranks cannot be right for both.
+A procedure for each rank was then built in a small module. It gets both empty arrays right. But the compiler refuses it beside one of assumed rank, and without that it refuses a caller's own assumed-rank argument, which works today.
 
 **Test.** `empty_sections` in `tests/bindings/fortran_arguments_test.f90`.
 

@@ -1,6 +1,6 @@
 # A rank's child outside the job confirms that rank's lost stores
 
-Status: fixed. Its cost is [a known issue](../../../README.md#known-issues), `orphan-fenced-for-synced-stores`.
+Status: fixed.
 
 - **Found by:** a reading of `calls/families`, then real processes.
 - **How it showed:** A rank forks, maps, stores, and dies or exits without a detach. Its child clears its environment and attaches by the socket's path.
@@ -15,5 +15,4 @@ Status: fixed. Its cost is [a known issue](../../../README.md#known-issues), `or
   - Keep the ticket in the family's file, so that every member joins as the rank. That ends helpers which leave the job on purpose, and misses a member that attached before the rank did.
   - Fence a handle outside the job once its family's rank has gone without a detach. That ends children even when nothing was lost.
 - **Test:** `Family.AnOrphanOutsideTheJob*`, with the planted bug `ranks-stores-not-inherited`, and `client_orphans`.
-- **Cost:** An entry in `absent_` for each such rank. The node does not see a rank's every store, so one that had synced and then died counts as unconfirmed:
-  after a restore, its child outside the job is fenced although only confirmed stores were undone.
+- **Cost:** An entry in `absent_` for each such rank. It also [fenced the child of a rank that had synced](orphan-fenced-for-synced-stores.md).

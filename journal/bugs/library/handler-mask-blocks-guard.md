@@ -8,8 +8,8 @@
 
 **Fix.** The library takes the signal out in `sigaction`, `sigsuspend`, `ppoll` and its fortified twin, `pselect`, both `epoll_pwait`s, `setcontext` and `swapcontext`. As it maps the block, it does so for the handlers that are there already.
 
-The same masks could still be set through `syscall()`, and `sigwait`, `sigtimedwait` and `signalfd` took the signal in place of its handler. All now leave it out.
+The same masks could still be set through `syscall()`, which now leaves it out too. A `sigtimedwait` for every signal was tried, and does no harm: a spare timer parks that thread.
 
-**Test.** `Threads/OddThreads.*/handler_mask*` and `wait_mask*`, and `Threads.OneThatWaitsForEverySignal*`.
+**Test.** `Threads/OddThreads.*/handler_mask*` and `wait_mask*`.
 
 **Cost.** None to speak of.

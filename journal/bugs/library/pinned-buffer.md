@@ -10,6 +10,6 @@
   refuses pins, such as `memfd_secret`, has no userfaultfd. Calls by name are refused already.
 - **Why none is possible:** To its node and its library, a program with a pin looks like one without, until the device stores. That store passes no page table, and
   may come at any time. So the node would have to keep every page that was ever writable, and no other could have it. Holding on to the old
-  frame and watching it would only report the store after others had read past it. A seccomp filter sees no addresses inside a driver's `ioctl`. This is argued, and was not tried.
+  frame and watching it would only report the store after others had read past it. A seccomp filter sees no addresses inside a driver's `ioctl`. Trapping raw calls [was tried, and failed](../../containing-raw-calls.md#two-more-attempts).
 - **Test:** `Escapes.AStoreToABufferThatWasPinnedBehindTheLibrarysBackIsKeptOrRefused`, which is expected to fail.
 - **Cost:** None.

@@ -335,6 +335,13 @@ bool Member::has_lost_stores() const {
   return link_.channel().came_after_loss || ledger.lost.load() > ledger.settled.load();
 }
 
+void before_exec() {
+  Record* const family = record;
+  // Its node has put the rest of a stake for a child that has only stored.
+  if (family != nullptr && holder.pid == ::getpid() && links != 0 && stake::is_in_limit(holder, family->name))
+    stake::carry(family->name);
+}
+
 void serve_parent() { worker = ::getpid(); }
 
 void settle(Channel& channel, Time stored) {

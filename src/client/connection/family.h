@@ -63,6 +63,8 @@ class Member {
   Time stored_before_{};  ///< Names the family's stores when it entered.
 };
 
+/// Safe in a signal handler, and in a child of vfork.
+void before_exec();
 /// Makes this process such a worker.
 void serve_parent();
 /// A call on that channel has confirmed the stores of that name, or told of their loss.

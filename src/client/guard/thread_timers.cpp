@@ -7,6 +7,7 @@
 #include <csignal>
 #include <cstring>
 #include <mutex>
+#include <ranges>
 #include <span>
 
 #include "channel/futex.h"
@@ -68,6 +69,11 @@ constinit std::array<Cover, most_threads> covers{};
 constinit std::array<Pair, 2 * most_unseen_threads + 1> spares{};
 constinit std::atomic<Handler> libc_handler{nullptr};
 
+/// The first timers of the program's own. A child of fork keeps their handles, while the kernel numbers its
+/// timers anew. So the guard passes over these numbers, or a timer_delete there would disarm it.
+constinit std::array<std::atomic<bool>, 4096> programs_timers{};
+constinit std::atomic<bool> has_made_a_timer{false};
+
 // A child of fork has neither the timers nor the block.
 [[maybe_unused]] const bool resets_in_child = run_in_children([] { new (&state) State; });
 
@@ -111,6 +117,17 @@ void admit_plain_signals(const ucontext_t& context) {
   change_mask(SIG_UNBLOCK, plain_signals() & ~blocked);
 }
 
+/// Neither libc nor the library's clone has started the calling thread, and no scan has found it yet.
+bool is_unseen() {
+  const int self = ::gettid();
+  // This is the one call that tells which thread libc takes the caller for.
+  clockid_t clock = 0;
+  if (::pthread_getcpuclockid(::pthread_self(), &clock) == 0 && ~clock >> 3 == self) return false;
+  const std::span known{covers.data(), std::atomic_ref{state.count}.load()};
+  return std::ranges::none_of(known | std::views::reverse,
+                              [&](Cover& cover) { return std::atomic_ref{cover.thread}.load() == self; });
+}
+
 // A message can take long, and the spares must not run out meanwhile.
 void take_spare() {
   const std::size_t taken = ++state.spares_taken;
@@ -130,8 +147,12 @@ void on_signal(int signal, siginfo_t* info, void* context) {
   // the signal is pending again, and comes before the thread's next instruction.
   const int before = errno;
   const Excuse excuse;
-  const bool by_spare = info->si_value.sival_ptr == &spares;
+  const bool is_spare = info->si_value.sival_ptr == &spares;
+  const bool by_spare = is_spare && is_unseen();
   if (by_spare) take_spare();
+  // Any thread may get one before its own timer fires, or is made. It passes that on.
+  if (is_spare && !by_spare && boot_time() >= state.until.load())
+    ::syscall(SYS_rt_sigqueueinfo, ::getpid(), park_signal, info);
   admit_plain_signals(*static_cast<ucontext_t*>(context));
   if (void* const fetch = info->si_value.sival_ptr; word(fetch) - block_address < mapped_bytes)
     std::ignore = static_cast<const std::atomic<char>*>(fetch)->load();
@@ -154,22 +175,29 @@ bool install_handler() {
   return change_action(park_signal, &action, nullptr);
 }
 
+void delete_timer(int timer) { ::syscall(SYS_timer_delete, timer); }
+
 int create_timer(int signal, int thread) {
   sigevent event{};
   event.sigev_signo = signal;
   event.sigev_notify = thread != 0 ? SIGEV_THREAD_ID : SIGEV_SIGNAL;
   event._sigev_un._tid = thread;
   event.sigev_value.sival_ptr = thread != 0 ? nullptr : &spares;
-  int timer = no_timer;
-  return ::syscall(SYS_timer_create, CLOCK_BOOTTIME, &event, &timer) == 0 ? timer : no_timer;
+  for (int timer = no_timer; ::syscall(SYS_timer_create, CLOCK_BOOTTIME, &event, &timer) == 0;
+       delete_timer(timer)) {
+    const auto number = static_cast<std::size_t>(timer);
+    // The library may not have seen the earlier ones being made.
+    if (!has_made_a_timer.exchange(true))
+      std::fill_n(programs_timers.begin(), std::min(number, programs_timers.size()), true);
+    if (number >= programs_timers.size() || !programs_timers[number]) return timer;
+  }
+  return no_timer;
 }
 
 void set_timer(int timer, Time time) {
   const itimerspec setting{.it_value = to_timespec(time == never ? Time{} : time)};
   ::syscall(SYS_timer_settime, timer, TIMER_ABSTIME, &setting, nullptr);
 }
-
-void delete_timer(int timer) { ::syscall(SYS_timer_delete, timer); }
 
 void delete_pair(const Pair& timers) { std::ranges::for_each(timers, delete_timer); }
 
@@ -325,6 +353,10 @@ std::optional<std::size_t> cover_all() {
     if (std::ranges::find(in_use(), thread.id, &Cover::thread) == in_use().end()) cover(thread.id);
   });
   return listed ? std::optional{threads} : std::nullopt;
+}
+
+void note_programs_timer(timer_t timer) {
+  if (word(timer) < programs_timers.size()) programs_timers[word(timer)] = true;
 }
 
 bool has_handler() {

@@ -71,4 +71,7 @@ void run_until(Time time);
 /// Sets the timer that kills the process, or with `never` calls it off. False if there can be none.
 bool kill_at(Time time);
 
+/// So that a child of fork gives none of the guard's timers that number.
+void note_programs_timer(timer_t timer);
+
 }  // namespace fdsm::thread_timers

@@ -59,7 +59,10 @@ bool relay_notification(sigevent& event) {
 extern "C" {
 
 int timer_create(clockid_t clock, sigevent* event, timer_t* timer) noexcept {
-  return with_relay(event, -1, [&](sigevent* relayed) { return next_timer_create(clock, relayed, timer); });
+  const int result =
+      with_relay(event, -1, [&](sigevent* relayed) { return next_timer_create(clock, relayed, timer); });
+  if (result == 0) thread_timers::note_programs_timer(*timer);
+  return result;
 }
 
 int mq_notify(mqd_t queue, const sigevent* event) noexcept {

@@ -5,6 +5,7 @@
 #include <cstdarg>
 #include <tuple>
 
+#include "client/connection/family.h"
 #include "client/farewell.h"
 #include "client/interpose/interposed.h"
 #include "client/kill_commands.h"
@@ -27,6 +28,7 @@ template <class Function, class... Argument>
 int leave_by(Next<Function>& exec, Argument... arguments) {
   // Only execveat has two arguments before the list.
   note_command(std::get < sizeof...(Argument) == 3 ? 1 : 2 > (std::tuple{arguments...}));
+  family::before_exec();
   Farewell* const farewell = own_farewell();
   if (farewell != nullptr) farewell->left = true;
   const int failure = exec(arguments...);

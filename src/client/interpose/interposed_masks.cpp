@@ -23,12 +23,9 @@ constinit Next<int(pollfd*, nfds_t, const timespec*, const sigset_t*, std::size_
     "__ppoll_chk"};
 constinit Next<int(const ucontext_t*)> next_setcontext{"setcontext"};
 constinit Next<int(ucontext_t*, const ucontext_t*)> next_swapcontext{"swapcontext"};
-constinit Next<int(const sigset_t*, int*)> next_sigwait{"sigwait"};
-constinit Next<int(const sigset_t*, siginfo_t*, const timespec*)> next_sigtimedwait{"sigtimedwait"};
-constinit Next<int(int, const sigset_t*, int)> next_signalfd{"signalfd"};
-[[maybe_unused]] const bool found_masks_early = look_up_early(
-    next_sigwait, next_sigtimedwait, next_signalfd, next_sigaction, next_sigsuspend, next_ppoll, next_pselect,
-    next_epoll_pwait, next_setcontext, next_swapcontext, next_epoll_pwait2, next_checked_ppoll);
+[[maybe_unused]] const bool found_masks_early =
+    look_up_early(next_sigaction, next_sigsuspend, next_ppoll, next_pselect, next_epoll_pwait,
+                  next_setcontext, next_swapcontext, next_epoll_pwait2, next_checked_ppoll);
 
 /// True if it had to change the mask. sigdelset refuses this signal.
 bool admit_parking(sigset_t& mask) {
@@ -44,11 +41,6 @@ int with_mask(Next<Function>& call, const sigset_t* mask, Argument... earlier) {
   sigset_t copy = *mask;
   admit_parking(copy);
   return call(earlier..., &copy);
-}
-
-sigset_t without_parking(sigset_t mask) {
-  admit_parking(mask);
-  return mask;
 }
 
 const ucontext_t* admitting(const ucontext_t* context) {
@@ -80,11 +72,7 @@ std::optional<long> call_with_mask(long number, Arguments arguments) {
       if (first != thread_timers::park_signal) return call(arguments[1], copy.size());
       return unchecked_syscall(number, {arguments[0], 0, arguments[2], arguments[3]});
     case SYS_rt_sigsuspend:
-    case SYS_rt_sigtimedwait:
       return call(arguments[0]);
-    case SYS_signalfd:
-    case SYS_signalfd4:
-      return call(arguments[1]);
     case SYS_ppoll:
       return call(arguments[3]);
     case SYS_epoll_pwait:
@@ -121,24 +109,6 @@ int sigaction(int signal, const struct sigaction* action, struct sigaction* befo
 }
 
 int sigsuspend(const sigset_t* mask) { return with_mask(next_sigsuspend, mask); }
-
-// These would take the signal in place of its handler.
-int sigwait(const sigset_t* mask, int* signal) {
-  const sigset_t copy = without_parking(*mask);
-  return next_sigwait(&copy, signal);
-}
-
-int sigtimedwait(const sigset_t* mask, siginfo_t* info, const timespec* limit) {
-  const sigset_t copy = without_parking(*mask);
-  return next_sigtimedwait(&copy, info, limit);
-}
-
-int sigwaitinfo(const sigset_t* mask, siginfo_t* info) { return sigtimedwait(mask, info, nullptr); }
-
-int signalfd(int file, const sigset_t* mask, int flags) noexcept {
-  const sigset_t copy = without_parking(*mask);
-  return next_signalfd(file, &copy, flags);
-}
 
 int ppoll(pollfd* files, nfds_t count, const timespec* limit, const sigset_t* mask) {
   return with_mask(next_ppoll, mask, files, count, limit);
