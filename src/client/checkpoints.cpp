@@ -78,16 +78,17 @@ int see_out(Attachment& self, OpenCall& call, Answer answer) {
                                                             : raw(answer.outcome);
 }
 
-int prepare(Attachment& self, OpenCall& call) {
+int prepare(Attachment& self, OpenCall& call, Occasion occasion = Occasion::call) {
   if (self.link->inherited()) return FDSM_OK;  // It is refused next.
-  const int code = prepare_checkpoint(self.place->in_job ? static_cast<std::size_t>(self.place->ranks) : 1);
+  const int code = prepare_checkpoint(self.place->in_job ? static_cast<std::size_t>(self.place->ranks) : 1,
+                                      occasion != Occasion::call);
   return code != FDSM_OK ? code : self.private_state.before_checkpoint(call.has_private_state);
 }
 
 int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {
   // Once it has begun, the stores of the program's functions would be held back.
   if (!call.begun) {
-    const int prepared = prepare(self, call);
+    const int prepared = prepare(self, call, occasion);
     if (prepared != FDSM_OK && occasion == Occasion::call) return prepared;
     note_result(call, prepared);
   }

@@ -10,6 +10,7 @@
 #include "client/guard/thread_timers.h"
 #include "client/guard/vouching.h"
 #include "client/interpose/interposed.h"
+#include "client/output/rewritten_files.h"
 
 namespace fdsm {
 namespace {
@@ -36,6 +37,7 @@ int true_status(int status) {
 
 void note_exit(int status) {
   if (status == 0) vouching::vouch();
+  if (status == 0) rewritten_files::keep_all();
   Farewell* farewell = own_farewell();
   if (farewell == nullptr) return;
   farewell->status = status & 0xff;

@@ -43,13 +43,18 @@ bool has_functions() { return !all_of(&Preparations::callbacks).empty(); }
 bool is_preparing() { return prepares; }
 
 // Each stage may write into the buffers of the next.
-int prepare_checkpoint(std::size_t processes) {
+int prepare_checkpoint(std::size_t processes, bool joins_anyway) {
   if (prepares) return fail(Outcome::invalid, "a function that runs before a checkpoint cannot take one");
-  return prepare("no checkpoint was taken: ", [=]() -> Result<> {
+  const auto by_itself = []() -> Result<> {
     for (const Callback& callback : all_of(&Preparations::callbacks))
       FDSM_TRY(run(callback, "fdsm_before_checkpoint"));
     FDSM_TRY(flush_named_streams());
-    return flushing::flush_output(processes);
+    return flushing::flush_output();
+  };
+  return prepare("no checkpoint was taken: ", [&] {
+    const Result<> own = by_itself();
+    const Result<> shared = own || joins_anyway ? flushing::flush_shared_files(processes) : Result<>{};
+    return own ? shared : own;
   });
 }
 

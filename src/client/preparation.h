@@ -21,7 +21,10 @@ struct Preparations {
 /// Calls the functions of all the process's handles, and flushes its output. Those may call
 /// the library, so hold nothing. Do not repeat it for a checkpoint that has timed out, which holds back their
 /// stores. Returns a code of the C API.
-[[nodiscard]] int prepare_checkpoint(std::size_t processes);
+///
+/// A step `joins_anyway`. Any other call that fails may be repeated, while the other ranks wait in their
+/// first.
+[[nodiscard]] int prepare_checkpoint(std::size_t processes, bool joins_anyway);
 /// The same before a restore, or what is still in a buffer would outlast the cut. Until the program has begun
 /// its steps, the functions of fdsm_before_checkpoint are left out, since what they use may not exist yet.
 [[nodiscard]] int prepare_cut(bool has_stepped);

@@ -3,7 +3,7 @@
 import sys
 import textwrap
 
-from user import BUILD, FDSM, SOURCE, attempt, run
+from user import BUILD, FDSM, SOURCE, attempt, cluster, run
 
 sys.path.append(str(SOURCE / "tests" / "launch"))
 from jobs import JobTest  # noqa: E402
@@ -59,6 +59,11 @@ class ModelTest(JobTest):
         ended, output = attempt(*self.launcher(*options, **where), *command, cwd=self.folder)
         self.assertEqual(ended, status, output)
         return output
+
+    def mpi_job(self, command):
+        mpirun = "mpirun --allow-run-as-root --oversubscribe --bind-to none --mca btl self,vader -n 2"
+        with cluster(self.folder / "c", 5):
+            return run(FDSM, "join", "--dir", "c", "--launcher", mpirun, "--", *command, cwd=self.folder)
 
     def text(self, name="log"):
         return (self.folder / name).read_text()

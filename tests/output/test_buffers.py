@@ -135,9 +135,22 @@ class Buffers(ModelTest):
             }"""), status=3)
         self.assertIn("log lacks output", output)
 
-    def test_a_compressor_that_has_no_flush_is_refused(self):
-        code = "import lzma; block.keep_file('log'); log = lzma.open('log', 'at'); block.checkpoint(1)"
-        self.assertIn("a LZMAFile cannot be flushed", self.job(python(code), status=1))
+    def test_a_compressor_that_has_no_flush_begins_a_new_stream_if_its_format_allows(self):
+        self.job(python("""
+            import bz2, lzma
+            logs = {kind: kind.open(kind.__name__, "at") for kind in (bz2, lzma)}
+            for kind, log in logs.items():
+                block.keep_file(kind.__name__), log.write("heading,")
+            count_to_six(block.restore(), lambda x: [log.write(x) for log in logs.values()])
+            for kind, log in logs.items():
+                log.close()
+                assert kind.open(kind.__name__, "rt").read() == "heading,123456"
+            """))
+        self.assertIn("only in the xz format", self.job(python("""
+            import lzma
+            block.keep_file("log"); log = lzma.open("log", "at", format=lzma.FORMAT_ALONE)
+            log.write("line"), block.checkpoint(1)
+            """), "--fresh", status=1))
 
     def test_a_static_fortran_runtime_is_flushed(self):
         self.job(self.build("model.f90", FORTRAN_LOG, "-static-libgfortran"))

@@ -81,6 +81,11 @@ class Cuts(ModelTest):
         self.assertIn("has another job's output", self.job(ONE_STEP, "--resume", folder="b", status=1))
         self.assertEqual(self.text("out/log"), "abxa")
 
+    def test_a_job_goes_on_after_several_others_of_which_the_last_has_added_nothing(self):
+        for folder, saved in zip("abcdab", ["a", "b", "c", "", "a", "b"]):
+            self.job(("env", f"SAVED={saved}", "UNSAVED=", *ONE_STEP), "--resume", folder=folder)
+        self.assertEqual(self.text("out/log"), "abcab")
+
     def test_a_file_that_is_kept_after_a_checkpoint_which_is_not_committed_is_cut(self):
         self.job(ONE_STEP, ranks=1)
         self.job(python("""

@@ -42,14 +42,13 @@ class Formats(ModelTest):
                 assert "grid" in netCDF4.Dataset(name).variables, name
             """))
 
-    def test_netcdf_that_no_flush_can_save_refuses_checkpoints_unharmed_until_it_is_closed(self):
+    def test_a_zarr_store_refuses_checkpoints_unharmed_until_it_is_closed(self):
         model = self.build("model.c", """
             #include <netcdf.h>
             int main(int count, char** words) {
               fdsm_t* dsm;
               int file, axis, all[2];
-              const int mode = count > 2 ? NC_DISKLESS | NC_PERSIST : NC_NETCDF4;
-              CHECK(!fdsm_attach(NULL, &dsm) && !nc_create(words[1], mode, &file));
+              CHECK(!fdsm_attach(NULL, &dsm) && !nc_create(words[1], NC_NETCDF4, &file));
               CHECK(!nc_def_dim(file, "time", 2, &axis) && !nc_def_var(file, "x", NC_INT, 1, &axis, all));
               CHECK(!nc_enddef(file) && !nc_put_var1_int(file, 0, &(size_t){0}, &(int){1}));
               CHECK(fdsm_checkpoint(dsm, 1) == FDSM_INVALID && strstr(fdsm_last_error(), "; close "));
@@ -58,26 +57,66 @@ class Formats(ModelTest):
               CHECK(!nc_get_var_int(file, 0, all) && all[0] == 1 && all[1] == 2);
             }""", "-lnetcdf")
         self.job((*model, f"file://{self.folder}/store#mode=nczarr,file"))
-        self.job((*model, "out.nc", "diskless"), "--fresh")
 
-    def test_pnetcdf_is_synced_and_refused_while_it_has_requests(self):
+    def test_a_diskless_netcdf_file_that_is_to_persist_bears_a_kill(self):
+        self.job(python("""
+            import netCDF4
+            step = block.restore()
+            new = {"mode": "w", "format": "NETCDF3_CLASSIC", "diskless": True, "persist": True}
+            file = netCDF4.Dataset("out", **({"mode": "a"} if step else new))
+            step or file.createVariable("x", "i4", file.createDimension("time"))
+            count_to_six(step, lambda x: file["x"].__setitem__(int(x) - 1, int(x))), file.close()
+            assert list(netCDF4.Dataset("out")["x"][:]) == [1, 2, 3, 4, 5, 6]
+            """))
+
+    def test_pnetcdfs_definitions_and_requests_are_saved_and_the_programs_own_calls_still_succeed(self):
         self.job(self.build("model.c", """
             #include <pnetcdf.h>
+            static int records(void) {
+              char head[8];
+              return read(open("out.nc", O_RDONLY), head, 8) == 8 ? head[7] : -1;
+            }
             int main(void) {
               fdsm_t* dsm;
-              int file, axis, variable;
-              char head[8];
+              int file, axis, variable, requests[2], status = 1, values[] = {7, 8}, found[6];
               setenv("OMPI_MCA_ess_singleton_isolated", "1", 1);
               CHECK(!MPI_Init(NULL, NULL) && !fdsm_attach(NULL, &dsm));
-              CHECK(!ncmpi_create(MPI_COMM_WORLD, "out.nc", 0, MPI_INFO_NULL, &file));
-              CHECK(!ncmpi_def_dim(file, "time", NC_UNLIMITED, &axis));
-              CHECK(!ncmpi_def_var(file, "x", NC_INT, 1, &axis, &variable) && !ncmpi_enddef(file));
-              CHECK(!ncmpi_begin_indep_data(file));
-              CHECK(!ncmpi_iput_var1_int(file, 0, &(MPI_Offset){4}, &axis, NULL));
-              CHECK(fdsm_checkpoint(dsm, 1) == FDSM_INVALID && strstr(fdsm_last_error(), "ncmpi_wait_all"));
-              CHECK(!ncmpi_wait(file, NC_REQ_ALL, NULL, NULL) && !fdsm_checkpoint(dsm, 1));
-              CHECK(read(open("out.nc", O_RDONLY), head, 8) == 8 && head[7] == 5);
-              return ncmpi_close(file) || fdsm_detach(dsm) || MPI_Finalize();
+              for (int alone = 0; alone < 2; alone++) {
+                CHECK(!ncmpi_create(MPI_COMM_WORLD, "out.nc", 0, MPI_INFO_NULL, &file));
+                CHECK(!ncmpi_def_dim(file, "time", NC_UNLIMITED, &axis));
+                CHECK(!fdsm_checkpoint(dsm, 1) && records() == 0);
+                CHECK(!ncmpi_def_var(file, "x", NC_INT, 1, &axis, &variable) && !ncmpi_enddef(file));
+                CHECK(!alone || !ncmpi_begin_indep_data(file));
+                CHECK(!ncmpi_iput_var1_int(file, 0, &(MPI_Offset){4}, &values[0], &requests[0]));
+                CHECK(!fdsm_checkpoint(dsm, 2) && records() == 5);
+                CHECK(!ncmpi_iput_var1_int(file, 0, &(MPI_Offset){5}, &values[1], &requests[1]));
+                for (int i = 0; i < 2; i++)
+                  CHECK(!(alone ? ncmpi_wait : ncmpi_wait_all)(file, 1, &requests[i], &status) && !status);
+                CHECK(!(alone ? ncmpi_get_var_int : ncmpi_get_var_int_all)(file, 0, found));
+                CHECK(found[4] == 7 && found[5] == 8 && !ncmpi_close(file));
+              }
+              return fdsm_detach(dsm) || MPI_Finalize();
+            }""", "-lpnetcdf", *flags_of("ompi-c")))
+
+    def test_shared_files_are_flushed_in_one_order_and_once_though_one_ranks_own_flush_fails(self):
+        self.mpi_job(self.build("model.c", """
+            #include <pnetcdf.h>
+            static int make(MPI_Comm who, const char* name) {
+              int file;
+              return CHECK(!ncmpi_create(who, name, 0, MPI_INFO_NULL, &file) && !ncmpi_enddef(file)), file;
+            }
+            static int veto(void* dsm) { return fdsm_rank(dsm) == 0; }
+            int main(void) {
+              fdsm_t* dsm;
+              CHECK(!MPI_Init(NULL, NULL) && !fdsm_attach(NULL, &dsm) && !fdsm_restore(dsm, NULL));
+              const int first = fdsm_rank(dsm) == 0, own = first ? make(MPI_COMM_SELF, "own") : 0;
+              const int one = make(MPI_COMM_WORLD, "one");
+              CHECK(!first || !ncmpi_close(own));
+              const int other = make(MPI_COMM_WORLD, "other");
+              if (first) fputs("x", fopen("/dev/full", "w")), CHECK(fdsm_checkpoint(dsm, 1) == FDSM_INVALID);
+              CHECK(!fdsm_checkpoint(dsm, 1) && !fdsm_before_checkpoint(dsm, veto, dsm));
+              for (int step = 2; fdsm_step(dsm, step) != FDSM_INVALID; step++) usleep(10000);
+              return ncmpi_close(one) || ncmpi_close(other) || fdsm_detach(dsm) || MPI_Finalize();
             }""", "-lpnetcdf", *flags_of("ompi-c")))
 
 

@@ -8,16 +8,16 @@ from user import run
 
 
 class KnownIssues(ModelTest):
-    def test_a_log_that_is_rotated_between_a_checkpoint_and_a_failure_has_each_step_once(self):
+    def test_a_log_that_another_process_has_taken_far_away_since_the_checkpoint_has_each_step_once(self):
         self.job(python("""
             def write(step):
                 append("log", step)
                 if step == "3" and not os.path.exists("died"):
-                    os.rename("log", "older")
+                    os.system("mkdir -p far/away && mv log far/away")
             block.keep_file("log"), count_to_six(block.restore(), write)
             """))
-        with known_issue("rotated-log-repeats-steps"):
-            self.assertEqual(self.text("older") + self.text(), "123456")
+        with known_issue("log-rotated-out-of-sight"):
+            self.assertEqual(self.text("far/away/log") + self.text(), "123456")
 
     def test_a_log_that_a_slow_pipeline_writes_has_each_step_once_or_is_refused(self):
         model = python("block.keep_file('log'); count_to_six(block.restore(), lambda x: print(x, flush=1))")
@@ -35,40 +35,6 @@ class KnownIssues(ModelTest):
             """))
         with known_issue("buffered-heading-repeats"):
             self.assertEqual(self.text(), "heading,123456")
-
-    def test_a_job_goes_on_after_two_others_have_added_to_its_log(self):
-        code = python("""
-            try:
-                block.keep_file("log"), block.restore(), append("log", sys.argv[1]), block.checkpoint(1)
-            except fdsm.Invalid as error:
-                assert "another job's output" in str(error)
-            """)
-        for job in "abca":
-            self.job((*code, job), "--resume", folder=job)
-        with known_issue("third-job-blocks-kept-log"):
-            self.assertEqual(self.text(), "abca")
-
-    def test_an_hdf5_file_bears_a_kill_in_the_middle_of_a_write(self):
-        output = self.job(python("""
-            import h5py, resource, signal
-            names = "abcdeghijklmnopqrstuvwxyz"
-            if block.restore() == 0:
-                file = h5py.File("out", "w")
-                file.create_group("first"), block.checkpoint(1)
-                signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
-                resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-                if os.fork() == 0:
-                    resource.setrlimit(resource.RLIMIT_FSIZE, (os.path.getsize("out"), -1))
-                    [file.create_group(name) for name in names], file.flush()
-                os.wait(), die_once()
-            try:
-                file = h5py.File("out", "a")
-                [file.require_group(name) for name in names], file["first"], print("it is whole")
-            except (OSError, KeyError, ValueError, RuntimeError) as error:
-                print(error)
-            """))
-        with known_issue("hdf5-killed-in-a-write"):
-            self.assertIn("it is whole", output)
 
 
 if __name__ == "__main__":

@@ -140,6 +140,24 @@ class Writers(ModelTest):
         _, output = attempt(*redirected, *self.launcher("--fresh", "--label"), *model, cwd=self.folder)
         self.assertIn("reaches it through another process", output)
 
+    def test_a_log_that_a_pipeline_writes_is_refused_and_one_beside_a_pipeline_is_kept(self):
+        model = python("""
+            import time
+            block.keep_file("log"); step = block.restore(); log = eval(sys.argv[1])
+            def write(step):
+                print(step, file=log, flush=True) if log else append("log", step)
+                while not os.path.exists("log"):
+                    time.sleep(0.01)
+            count_to_six(step, write)
+            """)
+        for log, filters in ("sys.stdout", "cat | tee log"), ("os.popen('gzip >> log', 'w')", "cat"):
+            pipeline = "sh", "-c", f'"$@" | {filters}', "sh"
+            output = run(*pipeline, *self.launcher("--fresh"), *model, log, cwd=self.folder)
+            self.assertIn("reaches it through another process", output)
+            self.remove("log")
+        run("sh", "-c", '"$@" | tee other', "sh", *self.launcher("--fresh"), *model, "None", cwd=self.folder)
+        self.assertEqual(self.text(), "123456")
+
     def test_the_programs_lock_outlasts_checkpoints_and_cuts_at_no_cost_in_descriptors(self):
         self.job(python("""
             import fcntl, subprocess

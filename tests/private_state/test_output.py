@@ -11,6 +11,7 @@ from user import BUILD, FDSM, SOURCE, Background, UserTest, attempt, cluster, ru
 
 # Kills the writer after some records, once each, when they are in the file and in no checkpoint.
 KILLS = """
+#include <fcntl.h>
 #include <signal.h>
 #include <stdio.h>
 int __real_nc_put_vara_double(int, int, const size_t *, const size_t *, const double *);

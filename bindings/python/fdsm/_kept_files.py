@@ -12,12 +12,13 @@ import traceback
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
-from weakref import WeakSet
+from weakref import WeakKeyDictionary, WeakSet
 
 from ._errors import Invalid
 
 _Inode = tuple[int, int]
-_UNFLUSHABLE = {"bz2": "BZ2File", "lzma": "LZMAFile"}
+_WITHOUT_FLUSH = {"bz2": "BZ2File", "lzma": "LZMAFile"}
+_XZ = b"\xfd7zXZ"
 _is_stream = partial(type.__subclasscheck__, io.IOBase.__mro__[1])
 
 
@@ -54,12 +55,13 @@ def _tracked(is_wanted: Callable[[type], bool]) -> Iterator[Any]:
 
 def _file_objects(things: list[Any]) -> Iterator[io.IOBase]:
     """Asking any other kind of stream for its descriptor may have effects."""
-    kinds = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, *_classes(gzip="GzipFile", **_UNFLUSHABLE)
+    compressors = _classes(gzip="GzipFile", **_WITHOUT_FLUSH)
+    kinds = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, *compressors
     return (thing for thing in things if _is_stream(type(thing)) and issubclass(type(thing), kinds))
 
 
 def _layers(stream: object) -> int:
-    inner = (getattr(stream, name, None) for name in ("buffer", "raw", "fileobj"))
+    inner = (getattr(stream, name, None) for name in ("buffer", "raw", "fileobj", "_fp"))
     return 1 + max((_layers(one) for one in inner if one is not None), default=0)
 
 
@@ -80,17 +82,32 @@ def _within_reach() -> list[object]:
     return list(found.values())
 
 
+def _begin_stream(file: Any, path: bytes) -> None:
+    """These compressors give up their data only as a stream ends. Readers take a row of streams for one."""
+    old = file._compressor
+    if isinstance(file, _classes(lzma="LZMAFile")):
+        file._fp.flush()
+        with open(f"/proc/self/fd/{file.fileno()}", "rb") as text:
+            if text.read(len(_XZ)) != _XZ:
+                raise Invalid(f"lzma can be flushed only in the xz format; close {os.fsdecode(path)} first")
+    file._compressor = type(old)()
+    file._fp.write(old.flush())
+
+
 class KeptFiles:
     def __init__(self) -> None:
         self.paths: set[bytes] = set()
         self._streams: WeakSet[io.IOBase] = WeakSet()
         self._frozen = 0
+        self._last_inodes: dict[_Inode | None, bytes] = {}
+        self._stream_starts: WeakKeyDictionary[io.IOBase, int] = WeakKeyDictionary()
 
     def flush(self) -> None:
         """Finds the file objects that are open on those paths, however the program came by them."""
-        inodes = {_inode(path): path for path in list(self.paths)}
+        inodes = self._last_inodes | {_inode(path): path for path in list(self.paths)}
         descriptors = map(int, os.listdir("/proc/self/fd"))
         paths = {fd: inodes[inode] for fd in descriptors if (inode := _inode(fd)) and inode in inodes}
+        self._last_inodes = {_inode(fd): path for fd, path in paths.items()}  # One may be rotated.
         if not paths:
             return
         # A new wrapper may be put round an old file at any time. The slower search is not needed for that.
@@ -100,7 +117,8 @@ class KeptFiles:
         self._frozen = frozen
         streams = [one for one in list(self._streams) if _descriptor(one) in paths and one.writable()]
         for stream in sorted(streams, key=_layers, reverse=True):
-            if isinstance(stream, _classes(**_UNFLUSHABLE)):
-                kind, path = type(stream).__name__, paths[stream.fileno()]
-                raise Invalid(f"a {kind} cannot be flushed; close {os.fsdecode(path)} first, or use gzip")
+            if isinstance(stream, _classes(**_WITHOUT_FLUSH)):
+                if stream.tell() != self._stream_starts.get(stream, 0):
+                    _begin_stream(stream, paths[stream.fileno()])
+                self._stream_starts[stream] = stream.tell()
             stream.flush()

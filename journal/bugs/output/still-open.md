@@ -1,9 +1,9 @@
 # Output that is still not right
 
 - **Found by:** The fixer of kept files, and an independent tester of those fixes.
-- **How it showed:** A rotated log, a log that a pipeline writes, and a heading that only a function flushes repeat lines. A kill inside an HDF5 write leaves the file unreadable. A job is refused after two others have added to its log.
-- **Cause:** A rotated file may be anywhere, or compressed. A pipeline's buffers are out of reach. A first restore runs no function. HDF5 writes its metadata in no safe order. A note remembers one other job.
-- **Fix:** None. No fix was built for these.
-- **Other options:** Running functions before a first restore would break programs whose function uses a file that they open afterwards. A copy of each HDF5 file at each checkpoint would cost its whole size each time.
+- **How it showed:** Lines come twice in a log that another process has moved far away, in one that a pipeline opens only at its end, and in one whose heading only a function flushes.
+- **Cause:** A rotated file may be anywhere. A pipeline's buffers are out of reach. A first restore runs no function.
+- **Fix:** None.
+- **Other options:** A file that has been sent to another machine cannot be cut, and refusing the restore would end a run for a log that its user has removed on purpose. Until the job has ended, a pipeline that has yet to open the log looks just like one that never will, beside a log of errors that stays empty.
 - **Test:** `output.known_issues`, each expected to fail.
 - **Cost:** None.

@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "client/connection/file_mark.h"
+#include "client/output/file_bytes.h"
 #include "system/files.h"
 
 namespace fdsm {
@@ -34,15 +35,6 @@ int held_for(const struct stat& file, int access) {
     return ::fstat(descriptor, &other) == 0 && other.st_dev == file.st_dev && other.st_ino == file.st_ino &&
            (::fcntl(descriptor, F_GETFL) & O_ACCMODE) == access;
   });
-}
-
-bool append(int descriptor, std::string_view text) {
-  while (!text.empty()) {
-    const ssize_t count = ::write(descriptor, text.data(), text.size());
-    if (count < 0 && errno != EINTR) return false;
-    if (count > 0) text.remove_prefix(static_cast<std::size_t>(count));
-  }
-  return true;
 }
 
 }  // namespace
@@ -79,15 +71,9 @@ Result<AppendedFile> AppendedFile::open(const std::filesystem::path& path, int a
 }
 
 Result<std::string> AppendedFile::read(std::uint64_t from, std::uint64_t bytes) const {
-  std::string text(fd_ ? bytes : 0, '\0');
-  for (std::size_t done = 0; done < text.size();) {
-    const ssize_t count =
-        ::pread(fd_.get(), &text[done], text.size() - done, static_cast<off_t>(from + done));
-    if (count < 0 && errno != EINTR) return fail_errno("cannot read " + name_);
-    if (count == 0) text.resize(done);
-    if (count > 0) done += static_cast<std::size_t>(count);
-  }
-  return text;
+  auto text = read_at(fd_.get(), from, fd_ ? bytes : 0);
+  if (!text) return fail_errno("cannot read " + name_);
+  return std::move(*text);
 }
 
 Result<std::uint64_t> AppendedFile::digest_up_to(std::uint64_t length) const {
@@ -112,18 +98,18 @@ Result<> AppendedFile::sync() const {
   return {};
 }
 
-Result<> AppendedFile::copy_tail(std::uint64_t from, const std::filesystem::path& to) const {
+Result<> AppendedFile::copy(std::uint64_t from, std::uint64_t until, const std::filesystem::path& to) const {
   const std::string what = "cannot write " + to.string();
   const Fd copy{::open(to.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600)};
   if (!copy) return fail_errno(what);
-  const off_t before = ::lseek(copy.get(), 0, SEEK_END);
-  while (from < end_.length) {
-    const auto text = read(from, digested_bytes);
+  const std::uint64_t before = length_of(copy.get());
+  while (from < until) {
+    const auto text = read(from, std::min(digested_bytes, until - from));
     FDSM_TRY(text);
     if (text->empty()) break;
-    if (!append(copy.get(), *text)) {
+    if (!write_at(copy.get(), length_of(copy.get()), *text)) {
       const int cause = errno;
-      std::ignore = ::ftruncate(copy.get(), before);
+      std::ignore = ::ftruncate(copy.get(), static_cast<off_t>(before));
       return fail_errno(what, cause);
     }
     from += text->size();
@@ -132,7 +118,7 @@ Result<> AppendedFile::copy_tail(std::uint64_t from, const std::filesystem::path
 }
 
 Result<> AppendedFile::replace_tail(std::uint64_t from, std::string_view text) const {
-  if (::ftruncate(fd_.get(), static_cast<off_t>(from)) != 0 || !append(fd_.get(), text))
+  if (::ftruncate(fd_.get(), static_cast<off_t>(from)) != 0 || !write_at(fd_.get(), from, text))
     return fail_errno("cannot cut back " + name_);
   return sync();
 }

@@ -14,6 +14,7 @@
 #include "client/interpose/loaded_object.h"
 #include "client/output/gates.h"
 #include "client/output/kept_paths.h"
+#include "client/output/rewritten_files.h"
 #include "system/environment.h"
 
 // A program that has one of these libraries linked in then exports what a flush needs.
@@ -27,7 +28,7 @@ asm(R"(.pushsection .data.rel.ro, "aw"
        .irp name, H5Dget_create_plist, H5Pget_layout, H5Pclose, H5Fopen, H5Fclose
          .weak \name; .quad \name
        .endr
-       .irp name, inq_files_opened, sync, inq_nreqs, set_fill, inq_path, strerror
+       .irp name, inq_files_opened, sync, inq_nreqs, set_fill, inq_path, strerror, wait, wait_all, enddef, redef
          .weak ncmpi_\name; .quad ncmpi_\name
        .endr
        .irp name, H5Fget_obj_count, H5Fget_obj_ids, H5Fget_name, H5Fget_intent, H5Fstart_swmr_write, H5Fflush
@@ -71,23 +72,29 @@ std::vector<Runtime> runtimes_of(const Kind& kind) {
   return runtimes;
 }
 
-std::vector<Flush> flushes_of(std::span<const Kind> kinds, Flush last) {
+std::vector<Flush> flushes_of(std::span<const Kind> kinds) {
   std::vector<Flush> flushes;
   for (const Kind& kind : kinds)
     std::ranges::transform(runtimes_of(kind), std::back_inserter(flushes), kind.bind);
-  flushes.push_back(std::move(last));
   return flushes;
 }
 
 struct Found {
   int loads = 0;
   std::vector<Flush> of_streams;
+  std::vector<Flush> of_formats;
   std::vector<Flush> of_all;
+  bool has_mpi = false;
 };
 
 Found find_runtimes(int loads) {
-  const std::vector<Flush> of_streams = flushes_of(streams, [](std::size_t) { return flush_c_files(); });
-  Found found{loads, of_streams, flushes_of(formats, std::bind_front(flush_each, of_streams))};
+  Found found{loads, flushes_of(streams), flushes_of(formats)};
+  found.of_streams.emplace_back([](std::size_t) { return flush_c_files(); });
+  found.of_all = found.of_formats;
+  std::ranges::copy(found.of_streams, std::back_inserter(found.of_all));
+  found.has_mpi = any_loaded_object([](const LoadedObject& object) {
+    return object.function("ncmpi_sync") != nullptr || object.function("H5Fget_mpi_atomicity") != nullptr;
+  });
   gates::set_up();
   ::dlerror();  // Or the program would find the last name that was missing.
   return found;
@@ -142,9 +149,21 @@ Result<> leave_to_program(std::string_view what, std::string_view remedy) {
               std::string{remedy} + ", or set FDSM_FLUSH=guarded if the program sees to that itself");
 }
 
-void watch_runtimes() { std::ignore = latest_found(); }
+void watch_runtimes() {
+  rewritten_files::note_steps();
+  std::ignore = latest_found();
+}
 
-Result<> flush_output(std::size_t processes) { return flush_quietly(latest_found()->of_all, processes); }
+Result<> flush_output() {
+  rewritten_files::note_steps();
+  return flush_quietly(latest_found()->of_all, 0);
+}
+
+Result<> flush_shared_files(std::size_t processes) {
+  const auto found = latest_found();
+  return found->has_mpi ? flush_quietly(found->of_formats, processes) : Result<>{};
+}
+
 Result<> flush_streams() { return flush_quietly(latest_found()->of_streams, 1); }
 
 Result<std::vector<int>> open_descriptors() {

@@ -16,8 +16,10 @@ class KeptPath;
 
 namespace fdsm::flushing {
 
-/// Hands it all to the kernel, however long that takes. So many processes take the checkpoint together.
-[[nodiscard]] Result<> flush_output(std::size_t processes);
+/// Hands it all to the kernel, however long that takes, but for files that are shared through MPI.
+[[nodiscard]] Result<> flush_output();
+/// Those, for which each process waits for the others. So many take the checkpoint together.
+[[nodiscard]] Result<> flush_shared_files(std::size_t processes);
 /// Only what can write to a kept file, so nothing of NetCDF or HDF5.
 [[nodiscard]] Result<> flush_streams();
 /// Makes the process's writers of a file go on from its new end, with no failure in mind. Flush first.
@@ -25,6 +27,7 @@ namespace fdsm::flushing {
 /// A flush waits only for those calls of other threads that began after this, or after an earlier flush.
 void watch_runtimes();
 
+/// With no `processes`, it waits for no other.
 using Flush = std::function<Result<>(std::size_t processes)>;
 /// Goes on after a failure, and returns the first.
 [[nodiscard]] Result<> flush_each(const std::vector<Flush>& flushes, std::size_t processes);

@@ -11,21 +11,15 @@
 #include "client/guard/program_threads.h"
 #include "client/interpose/interposed.h"
 #include "client/interpose/loaded_object.h"
+#include "client/output/file_bytes.h"
 #include "client/output/gates.h"
 #include "client/output/library_files.h"
+#include "client/output/rewritten_files.h"
 
 namespace fdsm::flushing {
 namespace {
 
-/// By its signature, and with no call to the library.
-bool is_hdf5(int descriptor) {
-  std::array<char, 4> head{};
-  for (off_t at = 0; ::pread(descriptor, head.data(), head.size(), at) > 0;
-       at = std::max<off_t>(2 * at, 512)) {
-    if (std::string_view{head.data(), head.size()} == "\x89HDF") return true;
-  }
-  return false;
-}
+using rewritten_files::is_hdf5;
 
 bool has_hdf5_file_open() {
   bool found = false;
@@ -56,30 +50,37 @@ class Hdf5 {
   }
 
   Result<> operator()(std::size_t processes) const {
+    const auto save = [] { return rewritten_files::save_all(rewritten_files::Format::hdf5); };
     if (linked_in_ && is_thread_safe_ == 0 && other_threads_may_run(word(flush_))) {
       const Result<bool> may = has_hdf5_file_open() ? may_flush_unguarded("a static HDF5") : false;
-      if (!may || !*may) return may.map([](bool) {});
+      if (!may || !*may) return may.and_then([&](bool) { return save(); });
     }
     const gates::Closed to_other_threads;
+    return flush_all(processes).and_then(save);
+  }
+
+  [[nodiscard]] Result<> flush_all(std::size_t processes) const {
     const Hushed hushed{*this};
     Result<> result;
     std::set<std::string> flushed;
     std::set<std::string> left_alone;
     // A file that the program has closed stays open for as long as something in it does.
     for (const unsigned kinds : {files, contents}) {
+      ByName<Id> objects;
       for (const Id id : open_objects(kinds)) {
         Path name;  // NOLINT(*-member-init): filled next.
-        if (name_of_(id, name.data(), name.size()) < 0) continue;
-        const bool is_due = flushed.emplace(name.data()).second || kinds == files;
+        if (name_of_(id, name.data(), name.size()) >= 0) objects.emplace(name.data(), id);
+      }
+      for (const auto& [name, id] : objects) {
+        const bool is_due = flushed.insert(name).second || kinds == files;
         if (kinds == files && is_left_alone(id, processes)) {
-          left_alone.emplace(name.data());
+          left_alone.insert(name);
           continue;
         }
         if (!is_due || (kinds == files && is_read_only(id))) continue;
         const Result<bool> own = is_own(name.data());
         if (!own) result = own.map([](bool) {});
-        if (own.value_or(false) && flush_(id, 0) < 0)
-          result = fail(std::string{"cannot flush "} + name.data());
+        if (own.value_or(false) && flush_(id, 0) < 0) result = fail("cannot flush " + name);
       }
     }
     const bool has_sources = std::ranges::any_of(open_objects(datasets), [&](Id dataset) {
@@ -142,9 +143,7 @@ class Hdf5 {
   [[nodiscard]] Result<> flush_sources(const std::set<std::string>& others) const {
     std::map<Inode, std::string> sources;
     for_each_open_file([&](Inode file, int descriptor) {
-      if (std::error_code error; is_hdf5(descriptor))
-        sources[file] =
-            std::filesystem::read_symlink("/proc/thread-self/fd/" + std::to_string(descriptor), error);
+      if (is_hdf5(descriptor)) sources[file] = path_behind(descriptor);
     });
     for (const std::string& name : others) {
       if (struct stat file{}; ::stat(name.c_str(), &file) == 0) sources.erase({file.st_dev, file.st_ino});

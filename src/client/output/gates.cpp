@@ -15,6 +15,8 @@
 #include "client/interpose/interposed.h"
 #include "client/interpose/loaded_object.h"
 #include "client/output/library_files.h"
+#include "client/output/pnetcdf_requests.h"
+#include "client/output/rewritten_files.h"
 #include "job/participant.h"
 
 namespace fdsm::gates {
@@ -24,9 +26,16 @@ enum class Role : std::uint8_t {
   defines,
   writes_attribute,
   writes_data,
+  resumes_definitions,
   ends_definitions,
   writes_hdf5,
+  opens_netcdf,
+  posts_request,
+  awaits_requests,
+  cancels_requests,
+  closes_pnetcdf,
   opens_hdf5,
+  flushes_hdf5,
   unsynchronises_streams,
 };
 
@@ -47,12 +56,24 @@ constinit thread_local unsigned depth = 0;
 
 Role role_of(std::string_view name) {
   if (name == "H5Fopen") return Role::opens_hdf5;
+  if (name == "H5Fflush") return Role::flushes_hdf5;
   constexpr auto roles =
       std::to_array<std::pair<std::string_view, Role>>({{"nc_def_", Role::defines},
                                                         {"nc_put_att", Role::writes_attribute},
                                                         {"nc_rename_", Role::writes_attribute},
                                                         {"nc_del_att", Role::writes_attribute},
                                                         {"nc_put_", Role::writes_data},
+                                                        {"nc_create", Role::opens_netcdf},
+                                                        {"nc__create", Role::opens_netcdf},
+                                                        {"nc_open", Role::opens_netcdf},
+                                                        {"nc__open", Role::opens_netcdf},
+                                                        {"ncmpi_iput", Role::posts_request},
+                                                        {"ncmpi_iget", Role::posts_request},
+                                                        {"ncmpi_bput", Role::posts_request},
+                                                        {"ncmpi_wait", Role::awaits_requests},
+                                                        {"ncmpi_cancel", Role::cancels_requests},
+                                                        {"ncmpi_close", Role::closes_pnetcdf},
+                                                        {"nc_redef", Role::resumes_definitions},
                                                         {"nc_enddef", Role::ends_definitions},
                                                         {"nc__enddef", Role::ends_definitions},
                                                         {"nc_close", Role::ends_definitions},
@@ -77,11 +98,12 @@ struct Written {
 constinit std::atomic<Written*> written{nullptr};
 constinit bool is_forked = false;
 
-/// By a file's slot, which is the upper half of its id.
-constinit std::array<std::atomic<int>, 1024> definers{};
-std::atomic<int>& definer_of(int file) {
-  return definers[(static_cast<unsigned>(file) >> 16) % definers.size()];
-}
+/// These are by a file's slot, which is the upper half of its id.
+constexpr std::size_t slots = 1024;
+std::size_t slot_of(long file) { return (static_cast<unsigned>(file) >> 16) % slots; }
+constinit std::array<std::atomic<int>, slots> definers{};
+constinit std::array<std::atomic<bool>, slots> is_redefined{};
+std::atomic<int>& definer_of(int file) { return definers[slot_of(file)]; }
 
 [[gnu::noinline]] void note_write(const Gate& gate, long id) {
   std::array<char, PATH_MAX> name{};
@@ -104,7 +126,17 @@ long note_call(const Gate& gate, long first) {
   switch (gate.role) {
     case Role::other:
     case Role::opens_hdf5:
+    case Role::flushes_hdf5:
+    case Role::opens_netcdf:
+    case Role::awaits_requests:
+    case Role::cancels_requests:
       return first;
+    case Role::posts_request:
+      return pnetcdf_requests::note_request(file), first;
+    case Role::closes_pnetcdf:
+      return pnetcdf_requests::note_close(file), first;
+    case Role::resumes_definitions:
+      return is_redefined[slot_of(file)] = true, first;
     // A stream's own buffer has no lock, so no thread could flush it beside another that prints.
     case Role::unsynchronises_streams:
       return 1;
@@ -131,6 +163,13 @@ std::optional<flushing::Runtime> reopener(const Gate& gate, long flags) {
   Dl_info home{};
   if (!ticket || ticket->attempt < 2 || ::dladdr(at<void>(gate.function), &home) == 0) return std::nullopt;
   return flushing::Runtime{::dlopen(home.dli_fname, RTLD_LAZY | RTLD_NOLOAD)};
+}
+
+/// What the program has flushed stays, even if its step is repeated.
+[[gnu::noinline]] long note_flush(const Gate& gate, long id) {
+  std::array<char, PATH_MAX> name{};
+  if (at<long(long, char*, std::size_t)>(gate.helper)(id, name.data(), name.size()) <= 0) return 0;
+  return rewritten_files::note_flush(name.data()) ? 0 : -1;
 }
 
 void enter(int (*lock)(pthread_rwlock_t*)) {
@@ -162,7 +201,19 @@ extern "C" {
   if (const auto hdf5 = reopener(gate, b))
     return flushing::open_hdf5_after_kill(*hdf5, at<char>(static_cast<std::uintptr_t>(a)),
                                           static_cast<unsigned>(b), c);
-  return at<long(long, ...)>(gate.function)(note_call(gate, a), b, c, d, e, f, rest, x, y, z);
+  if (gate.role == Role::awaits_requests || gate.role == Role::cancels_requests) {
+    return (gate.role == Role::awaits_requests ? pnetcdf_requests::wait : pnetcdf_requests::cancel)(
+        at<pnetcdf_requests::Wait>(gate.function), static_cast<int>(a), static_cast<int>(b),
+        std::bit_cast<int*>(c), std::bit_cast<int*>(d));
+  }
+  // It ends with the same bytes as a plain file, which a checkpoint can save.
+  if (gate.role == Role::opens_netcdf && (b & flushing::saved_at_close) == flushing::saved_at_close)
+    b &= ~flushing::saved_at_close;
+  std::optional<rewritten_files::Redefinition> may_move_data;
+  if (gate.role == Role::ends_definitions && is_redefined[slot_of(a)].exchange(false))
+    may_move_data.emplace();
+  const long result = at<long(long, ...)>(gate.function)(note_call(gate, a), b, c, d, e, f, rest, x, y, z);
+  return gate.role == Role::flushes_hdf5 && static_cast<int>(result) >= 0 ? note_flush(gate, a) : result;
 }
 }
 
@@ -191,7 +242,7 @@ void* gate_to(const LoadedObject& library, std::string_view name, std::uintptr_t
   if (place == fdsm_gated.end()) return nullptr;
   if (place->function == 0) {
     const Role role = role_of(name);
-    const char* const helper = role == Role::writes_hdf5 ? "H5Fget_name" : "nc_inq_path";
+    const char* const helper = name.starts_with("H5") ? "H5Fget_name" : "nc_inq_path";
     *place = {function, word(library.function(helper)), role};
   }
   return at<void>(word(fdsm_gates) + gate_bytes * static_cast<std::size_t>(place - fdsm_gated.begin()));
@@ -235,12 +286,18 @@ void set_up() {
   const int loads = objects_ever_loaded();
   if (loads_seen == loads) return;
   any_loaded_object([](const LoadedObject& library) {
+    rewritten_files::watch(library);
     constexpr const char* sync_with_stdio = "_ZNSt8ios_base15sync_with_stdioEb";
     for (const auto& [function, prefix] : {std::pair{"nc_sync", "nc_"},
                                            {"ncmpi_sync", "ncmpi_"},
                                            {"H5Fflush", "H5"},
                                            {sync_with_stdio, sync_with_stdio}}) {
       if (library.function(function) == nullptr) continue;
+      // PnetCDF's bindings for Fortran and C++ are a part of it.
+      for (const char* own :
+           {"ncmpi_iput", "ncmpi_iget", "ncmpi_bput", "ncmpi_wait", "ncmpi_cancel", "ncmpi_close"}) {
+        if (std::string_view{own}.starts_with(prefix)) set_up_for(library, library, own);
+      }
       any_loaded_object([&](const LoadedObject& caller) {
         const bool may_call = function != sync_with_stdio || caller.needs(library);
         if (may_call && caller.base() != library.base() && !caller.contains(word(&passage)))
@@ -252,6 +309,8 @@ void set_up() {
   });
   loads_seen = loads;
 }
+
+bool is_within() { return depth != 0; }
 
 bool has_written_since_fork(std::string_view name) {
   const Written* file = written;

@@ -3,9 +3,10 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include "client/arrays/array_locks.h"
 #include "client/attachment.h"
 #include "client/output/claim.h"
+#include "client/output/file_bytes.h"
+#include "client/output/file_note.h"
 #include "client/output/file_records.h"
 #include "client/output/flushing.h"
 #include "client/output/gzip_member.h"
@@ -18,36 +19,6 @@ namespace {
 
 using arrays::Checked;
 
-/// The stored form, in .NAME.fdsm.
-struct FileNote {
-  static constexpr std::uint64_t several = UINT64_MAX;
-  static constexpr std::uint64_t no_restore = UINT64_MAX;
-
-  std::array<char, 8> format{'f', 'd', 'k', 'e', 'p', 't', '1', '\n'};
-  std::uint64_t work = 0;
-  std::uint64_t file_id = 0;     ///< Hosts may have different files under one path.
-  std::uint64_t rank = 0;        ///< Who has kept it, or `several`.
-  FileEnd first;                 ///< For checkpoints that lack it.
-  std::uint64_t first_step = 0;  ///< Of the last checkpoint at that time.
-  std::array<std::uint64_t, 3> restore{};
-  std::uint64_t was_cut = 0;  ///< By that restore.
-
-  void begin_at(const FileEnd& end, const FileEnd& as_found) {
-    first = end;
-    was_cut = end.length != as_found.length ? 1 : 0;
-  }
-};
-
-template <class Value>
-Checked<Value> or_refusal(Result<Value> result) {
-  return std::move(result).map_error(
-      [](const Error& error) { return arrays::Refusal{.cause = error.message}; });
-}
-
-std::filesystem::path beside(const std::filesystem::path& path, const char* ending) {
-  return path.parent_path() / ("." + path.filename().string() + ending);
-}
-
 std::uint64_t cluster_of(const Attachment& self) {
   const ClusterName name = self.link->cluster_name();
   return XXH3_64bits(&name, sizeof name);
@@ -58,38 +29,11 @@ std::uint64_t work_of(const Attachment& self, const job::JobRecord& job) {
   return job.lineage != 0 ? job.lineage : cluster_of(self);
 }
 
-/// Gives `change` that work's note while no other rank has it. If there is none, the note has no file_id, and
-/// `others_first` is where another work has found the file's end, if one has.
-Checked<FileNote> change_note(
-    Attachment& self, const std::filesystem::path& path, std::uint64_t work,
-    const std::function<Checked<void>(FileNote&, std::optional<FileEnd> others_first)>& change) {
-  constexpr std::uint32_t first_file_lock = 2048;
-  constexpr std::uint32_t file_locks = 64;
-  const std::string name = path.filename();
-  const auto lock =
-      static_cast<std::uint32_t>(first_file_lock + XXH3_64bits(name.data(), name.size()) % file_locks);
-  ARRAYS_TRY(ArrayLocks::take(*self.link, lock));
-  const AtExit unlock{[&] { (void)Caller{*self.link, {}}.make(call::Unlock{{LockSpace::control, lock}}); }};
-
-  const Result<std::string> text = read_file(beside(path, ".fdsm"));
-  if (!text && text.error().code != ENOENT) return arrays::refuse(text.error().message);
-  FileNote note;
-  if (text && text->size() == sizeof note) std::memcpy(static_cast<void*>(&note), text->data(), sizeof note);
-  const auto rank = static_cast<std::uint64_t>(self.place->rank);
-  const auto others_first = note.work != work && note.file_id != 0 ? std::optional{note.first} : std::nullopt;
-  if (note.format != FileNote{}.format || note.work != work) note = {.work = work, .rank = rank};
-  if (note.rank != rank) note.rank = FileNote::several;
-  ARRAYS_TRY(change(note, others_first));
-  if (const std::string_view now{reinterpret_cast<const char*>(&note), sizeof note}; !text || *text != now)
-    ARRAYS_TRY(or_refusal(write_private_file(beside(path, ".fdsm"), now)));
-  return note;
-}
-
 Result<> set_tail_aside(const AppendedFile& file, const std::filesystem::path& path, std::uint64_t from,
                         bool in_doubt) {
   const std::filesystem::path aside = beside(path, ".fdsm-cut");
   if (in_doubt) {
-    return file.copy_tail(from, aside).map([&] {
+    return file.copy(from, file.end().length, aside).map([&] {
       say(path.native(), " is cut back, and the rest is at the end of ", aside.native());
     });
   }
@@ -98,7 +42,7 @@ Result<> set_tail_aside(const AppendedFile& file, const std::filesystem::path& p
   std::error_code missing;
   const std::uint64_t used = std::filesystem::file_size(aside, missing);
   if ((missing ? 0 : used) + file.end().length - from <= most_bytes)
-    std::ignore = file.copy_tail(from, aside);
+    std::ignore = file.copy(from, file.end().length, aside);
   return {};
 }
 
@@ -122,11 +66,7 @@ bool is_of_this_run(const FileNote& note, const Attachment& self, const job::Job
 }  // namespace
 
 KeptFile::KeptFile(KeptPath& kept, std::string name)
-    : kept_(&kept),
-      path_(kept.path()),
-      name_(std::move(name)),
-      key_(file_key(path_)),
-      is_relayed_(is_relayed_to(path_)) {}
+    : kept_(&kept), path_(kept.path()), name_(std::move(name)), key_(file_key(path_)) {}
 
 Checked<KeptFile> KeptFile::at(const char* path) {
   std::error_code error;
@@ -181,6 +121,17 @@ Result<bool> KeptFile::cut(const AppendedFile& file, std::uint64_t length, bool 
   return true;
 }
 
+Result<bool> KeptFile::undo_rotation(const AppendedFile& file, const rotation::Saved& saved) const {
+  const auto header = own_gzip_header(file);
+  FDSM_TRY(header);
+  auto undone = rotation::undo(path_, saved);
+  if (!undone || !*undone || saved.end.length == 0) return undone;
+  kept_->first_own_byte = saved.end.length;
+  const auto refilled = AppendedFile::open(path_, O_RDWR);
+  FDSM_TRY(refilled);
+  return refilled->replace_tail(saved.end.length, *header).map([] { return true; });
+}
+
 Result<FileEnd> KeptFile::adopt(const AppendedFile& file) const {
   const auto header = own_gzip_header(file);
   FDSM_TRY(header);
@@ -216,20 +167,20 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
   ARRAYS_TRY(or_refusal(claim(self, work_of(self, job))));
   const auto note = change_note(
       self, path_, work_of(self, job),
-      [&](FileNote& noted, std::optional<FileEnd> others_first) -> Checked<void> {
+      [&](FileNote& noted, std::optional<std::uint64_t> others_first) -> Checked<void> {
         const std::array<std::uint64_t, 3> restore{cluster_of(self), job.attempt, job.restore};
         const bool same_run = is_of_this_run(noted, self, job);
         if (std::exchange(noted.restore, restore) == restore) return {};
-        const auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
-        ARRAYS_TRY(file);
+        const auto as_found = or_refusal(AppendedFile::open(path_, O_RDONLY));
+        ARRAYS_TRY(as_found);
         const bool is_new = noted.file_id == 0;
-        const bool only_ours = noted.rank != FileNote::several && (!is_new || file->end().length == 0);
+        const bool only_ours = noted.rank != FileNote::several && (!is_new || as_found->end().length == 0);
         const auto rank = static_cast<std::uint32_t>(self.place->rank);
         const FileRecords saved{reserve, job, self.link->lease()};
         auto records = saved.of_file(key_, noted.file_id, only_ours ? std::optional{rank} : std::nullopt);
         ARRAYS_TRY(records);
-        if (is_new && records->empty() && file->end().length != 0)
-          records = saved.of_moved_file(path_, name_, *file, rank);
+        if (is_new && records->empty() && as_found->end().length != 0)
+          records = saved.of_moved_file(path_, name_, *as_found, rank);
         ARRAYS_TRY(records);
         const auto of_others =
             std::erase_if(*records, [&](const FileRecord& record) { return record.work != noted.work; });
@@ -243,18 +194,27 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         const FileEnd end = records->empty() ? noted.first : records->front().end;
         const bool is_known = !is_new || !records->empty();
         Checked<bool> fits = is_known && !(was_left && records->empty());
+        const bool is_current = records->empty() || !records->front().is_outdated;
+        const auto was_rotated =
+            *fits && !is_new && is_current
+                ? or_refusal(undo_rotation(
+                      *as_found, {end, records->empty() ? 0 : end.digest, noted.first.inode, same_run}))
+                : false;
+        ARRAYS_TRY(was_rotated);
+        const auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
+        ARRAYS_TRY(file);
         // An empty file has nothing but its note to be known by.
         if (*fits && (is_new || end.length != 0)) fits = or_refusal(file->has_grown_from(end));
         ARRAYS_TRY(fits);
         const bool has_others_output =
-            *fits && others_first && file->end().length > std::max(others_first->length, end.length);
-        if (has_others_output && others_first->length != end.length) {
+            *fits && others_first && file->end().length > std::max(*others_first, end.length);
+        if (has_others_output && *others_first != end.length) {
           return arrays::refuse(path_.string() + " has another job's output after byte " +
                                 std::to_string(end.length) + ", where this job's checkpoint ends; remove " +
                                 beside(path_, ".fdsm").string() +
                                 " to have all that set aside, and give each job a file of its own");
         }
-        const bool is_outdated = *fits && !records->empty() && records->front().is_outdated;
+        const bool is_outdated = *fits && !is_current;
         if (!*fits || has_others_output || is_outdated) {
           if (is_outdated) {
             say(path_.native(), " is not cut back, since another program has taken the checkpoint of step ",
@@ -263,11 +223,13 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
             say(path_.native(), " is not cut back, since another job has written the rest");
           } else if (is_known) {
             say(path_.native(), " has been removed, shortened or replaced since the checkpoint, when it had ",
-                std::to_string(end.length) + " bytes, so it is left as it is");
+                std::to_string(end.length) +
+                    " bytes, so it is left as it is, and steps may be missing or come twice");
           } else if (of_others != 0 && file->end().length != 0) {
             say(path_.native(),
                 " is not cut back, since the checkpoint comes from another job, whose output it holds");
           }
+          rotation::forget(path_);
           noted.file_id = new_file_id(name_);
           noted.first_step = job.step;
           return or_refusal(adopt(*file)).map([&](const FileEnd& now) { noted.begin_at(now, file->end()); });
@@ -278,10 +240,11 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
           noted.first = end;
           noted.first_step = job.step;
         }
+        noted.first.inode = file->end().inode;
         const bool in_doubt =
             !same_run || records->empty() || records->front().step != job.step || end.length == 0;
         return or_refusal(cut(*file, end.length, in_doubt)).map([&](bool changed) {
-          noted.was_cut = changed ? 1 : 0;
+          noted.was_cut = changed || *was_rotated ? 1 : 0;
         });
       });
   ARRAYS_TRY(note);
@@ -291,17 +254,28 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
   if (had_failed) kept_->forget_failure();
   work_ = note->work;
   file_id_ = note->file_id;
+  return or_refusal(AppendedFile::open(path_, O_RDONLY)).map([&](const AppendedFile& file) {
+    kept_->note_end(file.end());
+  });
+}
+
+Result<> KeptFile::check_no_relay(std::uint64_t length) {
+  if (length_at_look_ && length <= *length_at_look_) return {};
+  if (flushing::writers_of(*kept_).value_or(std::vector<int>{}).empty() && is_relayed_to(path_)) {
+    return fail(path_.string() +
+                " cannot be kept, since this rank's output reaches it through another process, as "
+                "with --label, mpirun or tee; have the rank open it, as by freopen");
+  }
+  length_at_look_ = length_at_look_ ? UINT64_MAX : length;
   return {};
 }
 
 Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t step) {
-  if (is_relayed_ && flushing::writers_of(*kept_).value_or(std::vector<int>{}).empty()) {
-    return arrays::refuse(path_.string() +
-                          " cannot be kept, since this rank's output reaches it through another process, as "
-                          "with --label or mpirun; have the rank open it, as by freopen");
-  }
-  const auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
+  const auto elsewhere = rotation::followed(*kept_);
+  const auto file = or_refusal(AppendedFile::open(elsewhere.value_or(path_), O_RDONLY));
   ARRAYS_TRY(file);
+  if (!elsewhere && (file->end().length != 0 || kept_->last_end().inode == 0)) kept_->note_end(file->end());
+  ARRAYS_TRY(or_refusal(check_no_relay(file->end().length)));
   ARRAYS_TRY(or_refusal(kept_->sync(*file)));
   if (file->end().inode != named_inode_ && !sync_name(path_))
     return or_refusal<void>(fail_errno("cannot sync the folder of " + path_.string()));
@@ -311,6 +285,7 @@ Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t s
     if (!job) return arrays::refuse(last_error(), raw(job.error()));
     const auto note = change_note(self, path_, work_of(self, *job), [&](FileNote& noted, auto) {
       if (noted.file_id != 0) return Checked<void>{};
+      rotation::forget(path_);
       noted.file_id = new_file_id(name_);
       noted.first = file->end();
       noted.first_step = step;
@@ -320,7 +295,8 @@ Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t s
     work_ = note->work;
     file_id_ = note->file_id;
   }
-  const FileRecord record{work_, file_id_, step, file->end()};
+  FileRecord record{work_, file_id_, step, file->end()};
+  if (record.end.length == 0) record.end.digest = rotation::mark(path_);
   return store.put(key_, &record, step);
 }
 

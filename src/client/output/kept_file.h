@@ -1,13 +1,12 @@
 // A file that the program appends to, and that a restore cuts back. See docs/output.md.
 //
-// Each rank that keeps it records its end in each checkpoint. What no restore may undo lies in a note beside
-// the file: where it ended when the job first came to it, and which restore has last been applied to it.
+// Each rank that keeps it records its end in each checkpoint. The rest is in its FileNote.
 #pragma once
 
 #include <filesystem>
 
 #include "client/output/file_end.h"
-#include "client/output/kept_paths.h"
+#include "client/output/rotation.h"
 #include "client/reserve/rank_store.h"
 #include "record/record.h"
 
@@ -36,8 +35,11 @@ class KeptFile {
   [[nodiscard]] Result<bool> cut(const AppendedFile& file, std::uint64_t length, bool in_doubt) const;
   /// The same for one of which nothing is to go. Returns its end.
   [[nodiscard]] Result<FileEnd> adopt(const AppendedFile& file) const;
+  /// Says whether there was any.
+  [[nodiscard]] Result<bool> undo_rotation(const AppendedFile& file, const rotation::Saved& saved) const;
   /// What a compressor of this process has written, and will not write again.
   [[nodiscard]] Result<std::string> own_gzip_header(const AppendedFile& file) const;
+  [[nodiscard]] Result<> check_no_relay(std::uint64_t length);
   [[nodiscard]] Result<> claim(const Attachment& self, std::uint64_t work);
 
   KeptPath* kept_;
@@ -46,7 +48,8 @@ class KeptFile {
   std::string key_;         ///< In the store. No variable can have it.
   std::uint64_t work_ = 0;  ///< These two are the note's, once it has been read.
   std::uint64_t file_id_ = 0;
-  bool is_relayed_;
+  /// How long it was when relays were first looked for. They are once more when it has grown.
+  std::optional<std::uint64_t> length_at_look_;
   bool is_claimed_ = false;
   std::uint64_t named_inode_ = 0;  ///< The one whose name has been synced.
 };

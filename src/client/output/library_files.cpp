@@ -57,7 +57,7 @@ bool all_of_mpi_flush(std::size_t processes) {
   for (const char* name : {"OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"}) {
     if (const char* const size = std::getenv(name)) return std::strtoul(size, nullptr, 10) <= processes;
   }
-  return true;
+  return processes != 0;
 }
 
 bool is_linked_in(std::uintptr_t function, std::string_view library) {

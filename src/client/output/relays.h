@@ -1,11 +1,11 @@
-// Lines that are on their way through mpirun, or a launcher that labels them, are in no checkpoint.
+// Lines that are on their way through mpirun, tee or a launcher that labels them are in no checkpoint.
 #pragma once
 
 #include <filesystem>
 
 namespace fdsm {
 
-/// Whether a standard stream of this process leads to another process, and an ancestor's to that file.
+/// Whether output of this process can come to that file through others of this host. It reads much of /proc.
 [[nodiscard]] bool is_relayed_to(const std::filesystem::path& file);
 
 }  // namespace fdsm

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "client/mapping.h"
+#include "client/output/rotation.h"
 #include "job/participant.h"
 
 namespace fdsm::writer_guard {
@@ -39,6 +40,7 @@ void stand_again() {
 
 Result<> begin(const NodeLink& link) {
   const Result<bool> sees_new_threads = prepare_for_guard();
+  if (sees_new_threads) rotation::watch_renames();
   const std::lock_guard lock{state.mutex};
   if (!sees_new_threads || !link.is_rank()) return {};
   if (state.link == nullptr) {

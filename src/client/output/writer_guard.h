@@ -6,7 +6,7 @@
 
 namespace fdsm::writer_guard {
 
-/// For a process that keeps a file. It also puts the library in front of `write`.
+/// For a process that keeps a file. It also puts the library in front of `write` and `rename`.
 /// A tool that rules out a mapping rules this out too.
 [[nodiscard]] Result<> begin(const NodeLink& link);
 

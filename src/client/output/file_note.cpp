@@ -1,0 +1,62 @@
+#include "client/output/file_note.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "client/arrays/array_locks.h"
+#include "client/attachment.h"
+#include "client/output/file_bytes.h"
+#include "system/files.h"
+
+namespace fdsm {
+namespace {
+
+using arrays::Checked;
+
+/// The stored form. The note is followed by one for each earlier work, the latest first.
+struct Handover {
+  std::uint64_t work = 0;
+  std::uint64_t length = 0;  ///< At which the next has begun.
+};
+constexpr std::size_t most_handovers = 1024;
+
+std::optional<std::uint64_t> length_after(std::uint64_t work, std::string_view handovers) {
+  for (; const auto handover = from_stored<Handover>(handovers); handovers.remove_prefix(sizeof(Handover))) {
+    if (handover->work == work) return handover->length;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Checked<FileNote> change_note(
+    Attachment& self, const std::filesystem::path& path, std::uint64_t work,
+    const std::function<Checked<void>(FileNote&, std::optional<std::uint64_t> others_first)>& change) {
+  constexpr std::uint32_t first_file_lock = 2048;
+  constexpr std::uint32_t file_locks = 64;
+  const std::string name = path.filename();
+  const auto lock =
+      static_cast<std::uint32_t>(first_file_lock + XXH3_64bits(name.data(), name.size()) % file_locks);
+  ARRAYS_TRY(ArrayLocks::take(*self.link, lock));
+  const AtExit unlock{[&] { (void)Caller{*self.link, {}}.make(call::Unlock{{LockSpace::control, lock}}); }};
+
+  const Result<std::string> text = read_file(beside(path, ".fdsm"));
+  if (!text && text.error().code != ENOENT) return arrays::refuse(text.error().message);
+  const FileNote old = from_stored<FileNote>(text.value_or("")).value_or(FileNote{});
+  std::string handovers = old.work != 0 ? text->substr(sizeof old, most_handovers * sizeof(Handover)) : "";
+  FileNote note = old;
+  const auto rank = static_cast<std::uint64_t>(self.place->rank);
+  // Until it has a file_id, a work has not settled where it begins.
+  const bool was_others = old.work != work && old.file_id != 0;
+  auto others_first = old.work != work || old.file_id == 0 ? length_after(work, handovers) : std::nullopt;
+  if (!others_first && was_others) others_first = old.first.length;
+  if (note.format != FileNote{}.format || note.work != work) note = {.work = work, .rank = rank};
+  if (note.rank != rank) note.rank = FileNote::several;
+  ARRAYS_TRY(change(note, others_first));
+  if (was_others) handovers.insert(0, stored(Handover{old.work, note.first.length}));
+  if (const std::string now = std::string{stored(note)} + handovers; !text || *text != now)
+    ARRAYS_TRY(or_refusal(write_private_file(beside(path, ".fdsm"), now)));
+  return note;
+}
+
+}  // namespace fdsm

@@ -1,0 +1,301 @@
+#include "client/output/rewritten_files.h"
+
+#include <mutex>
+
+#include "client/connection/file_mark.h"
+#include "client/connection/process.h"
+#include "client/interpose/interposed.h"
+#include "client/output/file_bytes.h"
+#include "client/output/gates.h"
+#include "client/output/undo_file.h"
+#include "job/participant.h"
+#include "system/files.h"
+
+namespace fdsm::rewritten_files {
+namespace {
+
+constinit std::atomic<pid_t> stepper{0};
+constinit thread_local bool redefines = false;
+
+/// Another process's checkpoint cannot end an undo file, so such a one must at least see its own flushes.
+bool may_be_restarted() {
+  if (stepper == ::getpid()) return true;
+  return gates::is_within() &&
+         (stepper != 0 || job::Ticket::from_environment().value_or(job::Ticket{}).attempt > 1);
+}
+
+bool has_at(int descriptor, off_t at, std::string_view signature) {
+  std::array<char, 4> head{};
+  return ::pread(descriptor, head.data(), head.size(), at) > 0 &&
+         std::string_view{head.data(), head.size()}.starts_with(signature);
+}
+
+std::optional<Format> signature_of(int descriptor) {
+  if (has_at(descriptor, 0, "CDF")) return Format::classic_netcdf;
+  return is_hdf5(descriptor) ? std::optional{Format::hdf5} : std::nullopt;
+}
+
+struct OpenFile {
+  FileMark mark;
+  std::string name;  ///< As the library gave it.
+  std::optional<Format> format;
+  bool is_new = false;  ///< It holds nothing of any checkpoint.
+  bool is_unsynced = false;
+  bool is_torn = false;  ///< By a write that has failed.
+  bool has_no_room_beside = false;
+  int sync_failure = 0;  ///< The kernel reports it only once.
+  pid_t redefiner = 0;
+  std::optional<UndoFile> undo;
+
+  /// Makes an undo file if it needs one.
+  [[nodiscard]] Result<> before_change() {
+    is_unsynced = true;
+    if (undo || has_no_room_beside || !may_be_restarted()) return {};
+    if (!format) format = signature_of(mark.fd());
+    if (!format || (format == Format::classic_netcdf && !redefines)) return {};
+    if (!mark.intact() || status_behind(mark.fd()).st_nlink == 0) return {};
+    auto begun = UndoFile::begin(mark.fd(), !is_new);
+    if (!begun) {
+      const int cause = begun.error().code;
+      has_no_room_beside = cause == EACCES || cause == EPERM || cause == EROFS || cause == ENAMETOOLONG;
+      if (has_no_room_beside) say(name, " may not bear a kill: ", begun.error().message);
+      return has_no_room_beside || cause == EEXIST ? Result<>{} : fail(begun.error());
+    }
+    step_in_front_of_exits();
+    redefiner = format == Format::classic_netcdf ? ::gettid() : 0;
+    undo = std::move(*begun);
+    return {};
+  }
+
+  /// It is whole. `lasting` asks for a sync even if no checkpoint has needed one yet.
+  [[nodiscard]] Result<> settle(bool lasting) {
+    if (!mark.intact()) return {};
+    if (!format) format = signature_of(mark.fd());
+    const bool syncs = format && (lasting || (undo && !is_new));
+    if (syncs && is_unsynced && sync_failure == 0 && ::fdatasync(mark.fd()) != 0 && errno != EINVAL)
+      sync_failure = errno;
+    if (sync_failure != 0) return fail_errno("cannot sync " + name, sync_failure);
+    if (undo && ::unlink(undo->path().c_str()) != 0 && errno != ENOENT)
+      return fail_errno("cannot remove " + undo->path().string());
+    const bool has_changed_folder = undo || is_new;
+    undo.reset();
+    is_torn = false;
+    if (!syncs) return {};
+    if (has_changed_folder && !sync_name(path_behind(mark.fd())))
+      return fail_errno("cannot sync the folder of " + name, sync_failure = errno);
+    is_unsynced = is_new = false;
+    return {};
+  }
+};
+
+/// Never freed. If a library is linked in, all the program's calls come here, so a search takes no lock.
+struct Slot {
+  static constexpr int vacant = -1;
+  static constexpr int taken = -2;
+
+  std::atomic<int> descriptor = taken;
+  std::atomic<pid_t> user = 0;  ///< Who has last opened or changed it.
+  std::mutex mutex;
+  OpenFile file;
+  Slot* older = nullptr;
+};
+constinit std::atomic<Slot*> newest{nullptr};
+
+Slot* slot_of(int descriptor) {
+  Slot* slot = descriptor >= 0 ? newest.load() : nullptr;
+  while (slot != nullptr && slot->descriptor != descriptor) slot = slot->older;
+  return slot;
+}
+
+Slot& take_slot() {
+  for (Slot* slot = newest; slot != nullptr; slot = slot->older) {
+    if (int vacant = Slot::vacant; slot->descriptor.compare_exchange_strong(vacant, Slot::taken))
+      return *slot;
+  }
+  auto* const slot = new Slot;
+  for (slot->older = newest; !newest.compare_exchange_weak(slot->older, slot);) {
+  }
+  return *slot;
+}
+
+/// Goes on after a failure, and returns the first.
+Result<> for_each_own(const std::function<Result<>(OpenFile&)>& visit) {
+  Result<> result;
+  for (Slot* slot = newest; slot != nullptr; slot = slot->older) {
+    if (slot->user != ::getpid()) continue;
+    const std::lock_guard lock{slot->mutex};
+    if (slot->descriptor < 0) continue;
+    if (Result<> visited = visit(slot->file); result) result = std::move(visited);
+  }
+  return result;
+}
+
+int fail_call(const Error& error) {
+  say(error.message);
+  errno = error.code;
+  return -1;
+}
+
+/// `warn` tells the undo file, and `call` returns a negative number if it fails.
+ssize_t change(Slot& slot, const auto& warn, const auto& call) {
+  const std::lock_guard lock{slot.mutex};
+  slot.user = ::getpid();
+  OpenFile& file = slot.file;
+  const int before = errno;
+  const Result<> ready =
+      file.before_change().and_then([&] { return file.undo ? warn(*file.undo) : Result<>{}; });
+  errno = before;
+  const ssize_t result = ready ? call(file.undo) : fail_call(ready.error());
+  file.is_torn |= result < 0 && errno != EINTR;
+  return result;
+}
+
+ssize_t write_with(Slot& slot, const void* data, std::size_t bytes, off_t place, const auto& call) {
+  const auto at = static_cast<std::uint64_t>(place);
+  return change(
+      slot, [&](UndoFile& undo) { return undo.before_write(at, bytes); },
+      [&](std::optional<UndoFile>& undo) {
+        const ssize_t count = call();
+        if (undo && count > 0)
+          undo->after_change(at, {static_cast<const char*>(data), static_cast<std::size_t>(count)});
+        return count;
+      });
+}
+
+ssize_t pwrite_file(int descriptor, const void* data, std::size_t bytes, off_t place) {
+  const auto call = [&] { return ::pwrite(descriptor, data, bytes, place); };
+  Slot* const slot = slot_of(descriptor);
+  return slot != nullptr ? write_with(*slot, data, bytes, place, call) : call();
+}
+
+ssize_t write_file(int descriptor, const void* data, std::size_t bytes) {
+  const auto call = [&] { return ::write(descriptor, data, bytes); };
+  Slot* const slot = slot_of(descriptor);
+  return slot != nullptr ? write_with(*slot, data, bytes, ::lseek(descriptor, 0, SEEK_CUR), call) : call();
+}
+
+int truncate_file(int descriptor, off_t length) {
+  Slot* const slot = slot_of(descriptor);
+  if (slot == nullptr) return ::ftruncate(descriptor, length);
+  return static_cast<int>(change(
+      *slot, [&](UndoFile& undo) { return undo.before_resize(static_cast<std::uint64_t>(length)); },
+      [&](std::optional<UndoFile>& undo) {
+        const int result = ::ftruncate(descriptor, length);
+        if (undo && result == 0) undo->after_change(0, {});
+        return result;
+      }));
+}
+
+int close_file(int descriptor) {
+  Slot* const slot = slot_of(descriptor);
+  if (slot == nullptr || slot->user != ::getpid()) return ::close(descriptor);
+  const std::lock_guard lock{slot->mutex};
+  OpenFile file = std::exchange(slot->file, {});
+  slot->descriptor = Slot::vacant;
+  const Result<> settled = file.is_torn ? Result<>{} : file.settle(may_be_restarted());
+  const int closed = ::close(descriptor);
+  return settled ? closed : fail_call(settled.error());
+}
+
+/// All that a shared HDF5 writes are its files, though only the first part of each has a signature.
+template <bool is_shared_hdf5>
+int open_file(const char* path, int flags, mode_t mode) {
+  const int descriptor = ::open(path, flags, mode);
+  if (descriptor < 0) return descriptor;
+  if (Slot* const stale = slot_of(descriptor)) stale->descriptor = Slot::vacant;
+  const struct stat status = status_behind(descriptor);
+  const int access = flags & (O_ACCMODE | O_APPEND | O_DIRECT | O_PATH);
+  if (!S_ISREG(status.st_mode) || (access != O_RDONLY && access != O_RDWR)) return descriptor;
+  const bool is_empty = status.st_size == 0;
+  const auto format = is_shared_hdf5 ? Format::hdf5 : is_empty ? std::nullopt : signature_of(descriptor);
+  if (const Result<> whole = format ? UndoFile::recover(descriptor) : Result<>{}; !whole)
+    return ::close(descriptor), fail_call(whole.error());
+  if (access != O_RDWR || (!format && !is_empty)) return descriptor;
+  Slot& slot = take_slot();
+  const std::lock_guard lock{slot.mutex};
+  slot.file = {};
+  slot.file.mark = FileMark{descriptor};
+  slot.file.name = path;
+  slot.file.format = format;
+  slot.file.is_new = is_empty;
+  slot.user = ::getpid();
+  return slot.descriptor = descriptor;
+}
+
+}  // namespace
+
+void watch(const LoadedObject& object) {
+  if (object.function("H5Fflush") == nullptr && object.function("nc_sync") == nullptr) return;
+  // A static Fortran runtime has the same calls bound to FortranRuntime.
+  if (object.function("_gfortran_st_write") != nullptr) return;
+  const bool is_shared_hdf5 = object.path().substr(object.path().rfind('/') + 1).starts_with("libhdf5");
+  const std::uintptr_t opener = is_shared_hdf5 ? word(open_file<true>) : word(open_file<false>);
+  for (const auto& [name, ours] : {std::pair{"open", opener},
+                                   {"open64", opener},
+                                   {"write", word(write_file)},
+                                   {"pwrite", word(pwrite_file)},
+                                   {"pwrite64", word(pwrite_file)},
+                                   {"ftruncate", word(truncate_file)},
+                                   {"ftruncate64", word(truncate_file)},
+                                   {"close", word(close_file)}}) {
+    for (const auto* const slot : object.slots_for(name)) {
+      // Otherwise another thread is still loading it.
+      const bool is_bound = any_loaded_object([&](const LoadedObject& home) { return home.contains(*slot); });
+      if (is_bound && *slot != ours) std::ignore = bind_slot(slot, at<void>(ours));
+    }
+  }
+}
+
+void note_steps() { stepper = ::getpid(); }
+
+bool is_hdf5(int descriptor) {
+  const off_t length = status_behind(descriptor).st_size;
+  for (off_t at = 0; at < length; at = std::max<off_t>(2 * at, 512)) {
+    if (has_at(descriptor, at, "\x89HDF")) return true;
+  }
+  return false;
+}
+
+Result<> note_flush(const char* name) {
+  struct stat named{};
+  ::stat(name, &named);
+  bool is_in_parts = true;
+  FDSM_TRY(for_each_own([&](OpenFile& file) {
+    const struct stat status = status_behind(file.mark.fd());
+    if (file.name != name && (status.st_dev != named.st_dev || status.st_ino != named.st_ino))
+      return Result<>{};
+    is_in_parts = false;
+    return file.settle(false);
+  }));
+  // A part's name has a number for the %d, or an ending.
+  const std::string_view stem{name, std::strcspn(name, "%")};
+  return for_each_own([&](OpenFile& file) {
+    return is_in_parts && file.name.starts_with(stem) ? file.settle(false) : Result<>{};
+  });
+}
+
+Result<> save_all(Format format) {
+  return for_each_own([&](OpenFile& file) {
+    if (!file.format) file.format = signature_of(file.mark.fd());
+    return file.format == format ? file.settle(true) : Result<>{};
+  });
+}
+
+void keep_all() {
+  for (const Slot* slot = newest; slot != nullptr; slot = slot->older) {
+    const OpenFile& file = slot->file;
+    if (slot->user == ::getpid() && file.undo && !file.is_torn) ::unlink(file.undo->path().c_str());
+  }
+}
+
+Redefinition::Redefinition() { redefines = true; }
+
+Redefinition::~Redefinition() {
+  redefines = false;
+  // A failure comes again at the next checkpoint.
+  std::ignore = for_each_own([](OpenFile& file) {
+    return file.undo && file.redefiner == ::gettid() && !file.is_torn ? file.settle(false) : Result<>{};
+  });
+}
+
+}  // namespace fdsm::rewritten_files

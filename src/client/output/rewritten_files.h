@@ -1,0 +1,37 @@
+// The files that NetCDF and HDF5 change in place. This stands between those libraries and libc, gives each
+// file an UndoFile while it is not whole, and syncs it for a checkpoint.
+#pragma once
+
+#include <string_view>
+
+#include "client/interpose/loaded_object.h"
+#include "system/result.h"
+
+namespace fdsm::rewritten_files {
+
+enum class Format : std::uint8_t { classic_netcdf, hdf5 };
+
+/// Does nothing unless it is one of those libraries.
+void watch(const LoadedObject& object);
+/// At a restore or checkpoint. A program that makes neither is left alone.
+void note_steps();
+/// By its signature, and with no call to the library.
+[[nodiscard]] bool is_hdf5(int descriptor);
+
+/// The library has just flushed the file that it knows by this name.
+[[nodiscard]] Result<> note_flush(const char* name);
+/// Likewise all, for a checkpoint. No restart may undo what they now hold.
+[[nodiscard]] Result<> save_all(Format format);
+/// The process ends with success. Takes no lock and allocates nothing.
+void keep_all();
+
+/// Around a call that may move a classic file's data. Any other write to one bears a kill as it is.
+class Redefinition {
+ public:
+  Redefinition();
+  Redefinition(const Redefinition&) = delete;
+  Redefinition& operator=(const Redefinition&) = delete;
+  ~Redefinition();
+};
+
+}  // namespace fdsm::rewritten_files

@@ -1,0 +1,188 @@
+#include "client/output/undo_file.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <ranges>
+
+#include "client/connection/process.h"
+#include "client/output/file_bytes.h"
+#include "job/participant.h"
+#include "system/files.h"
+
+namespace fdsm {
+namespace {
+
+constexpr std::uint64_t piece_bytes = 64 << 10;
+constexpr std::uint64_t most_pieces_ahead = 256;
+constexpr std::size_t most_witnessed_bytes = 4096;
+/// By which a network file system may date a write later than it was made.
+constexpr time_t seconds_of_write_back = 60;
+
+/// Each locks one byte. On a file system with no locks, both always succeed.
+enum class Holder : std::uint8_t { writer, mender };
+bool lock(const Fd& file, Holder holder) {
+  flock byte{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = raw(holder), .l_len = 1, .l_pid = 0};
+  while (::fcntl(file.get(), holder == Holder::mender ? F_OFD_SETLKW : F_OFD_SETLK, &byte) != 0) {
+    if (errno != EINTR) return errno != EAGAIN;
+  }
+  return true;
+}
+
+}  // namespace
+
+UndoFile::Piece UndoFile::Piece::of(std::uint64_t at, std::string_view text) {
+  return {at, text.size(), text.empty() ? 0 : XXH3_64bits_withSeed(text.data(), text.size(), at)};
+}
+
+Result<UndoFile> UndoFile::begin(int descriptor, bool durable) {
+  UndoFile undo;
+  undo.descriptor_ = descriptor;
+  undo.durable_ = durable;
+  undo.path_ = beside(path_behind(descriptor), ".fdsm-undo");
+  ::unlink(undo.path_.c_str());
+  undo.own_.reset(::open(undo.path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!undo.own_) return fail_errno("cannot write " + undo.path_.string());
+  lock(undo.own_, Holder::writer);
+  const job::Ticket ticket = job::Ticket::from_environment().value_or(job::Ticket{});
+  undo.head_.cluster = ticket.cluster;
+  undo.head_.attempt = ticket.attempt;
+  undo.head_.length = undo.head_.length_after = length_of(descriptor);
+  undo.is_saved_.resize((undo.head_.length + piece_bytes - 1) / piece_bytes);
+  undo.head_.witnesses[0] = undo.piece_at(0, most_witnessed_bytes);
+  return undo;
+}
+
+Result<> UndoFile::save(std::uint64_t from, std::uint64_t until) {
+  if (from >= std::min(until, head_.length)) return {};
+  std::uint64_t first = from / piece_bytes;
+  std::uint64_t end = (std::min(until, head_.length) - 1) / piece_bytes + 1;
+  while (first < end && is_saved_[first]) ++first;
+  if (first == end) return {};
+  // Or a large array that is overwritten bit by bit would take a sync for each bit.
+  const bool goes_on = first != 0 && is_saved_[first - 1];
+  pieces_ahead_ = goes_on ? std::min(2 * pieces_ahead_ + 1, most_pieces_ahead) : 0;
+  end = std::min(end + pieces_ahead_, is_saved_.size());
+  const auto unsaved = [&](std::uint64_t piece) { return !is_saved_[piece]; };
+  for (const std::uint64_t piece : std::views::iota(first, end) | std::views::filter(unsaved)) {
+    const std::uint64_t at = piece * piece_bytes;
+    const auto text = read_at(descriptor_, at, std::min(piece_bytes, head_.length - at));
+    if (!text) return fail_errno("cannot read the file of " + path_.string());
+    const std::uint64_t before = length_of(own_.get());
+    if (write_at(own_.get(), before, std::string{stored(Piece::of(at, *text))} + *text)) continue;
+    const int cause = errno;
+    std::ignore = ::ftruncate(own_.get(), static_cast<off_t>(before));
+    return fail_errno("cannot write " + path_.string(), cause);
+  }
+  if (durable_ && (::fdatasync(own_.get()) != 0 || (!has_durable_name_ && !sync_name(path_))))
+    return fail_errno("cannot sync " + path_.string());
+  has_durable_name_ = durable_;
+  while (first < end) is_saved_[first++] = true;
+  return {};
+}
+
+Result<> UndoFile::before_change(std::uint64_t from, std::uint64_t until, std::uint64_t length) {
+  head_.length_after = length;
+  for (Piece& witness : head_.witnesses) {
+    if (from < witness.at + witness.bytes && witness.at < until) witness = {};
+  }
+  if (!write_at(own_.get(), 0, stored(head_))) return fail_errno("cannot write " + path_.string());
+  return save(from, until);
+}
+
+Result<> UndoFile::before_write(std::uint64_t at, std::uint64_t bytes) {
+  return before_change(at, at + bytes, std::max(head_.length_before, at + bytes));
+}
+
+void UndoFile::after_change(std::uint64_t at, std::string_view written) {
+  auto& [first, last] = head_.witnesses;
+  if (first.bytes == 0) first = piece_at(0, most_witnessed_bytes);
+  if (!written.empty()) last = Piece::of(at, written.substr(0, most_witnessed_bytes));
+  if (!written.empty()) head_.length_after = std::max(head_.length_before, at + written.size());
+  head_.length_before = head_.length_after;
+  std::ignore = write_at(own_.get(), 0, stored(head_));
+}
+
+UndoFile::Piece UndoFile::piece_at(std::uint64_t at, std::uint64_t bytes) const {
+  return Piece::of(at, read_at(descriptor_, at, bytes).value_or(""));
+}
+
+Result<> UndoFile::before_resize(std::uint64_t length) { return before_change(length, UINT64_MAX, length); }
+
+bool UndoFile::is_as_left() const {
+  const struct stat file = status_behind(descriptor_);
+  const timespec left = status_behind(own_.get()).st_mtim;
+  if (std::tie(file.st_ctim.tv_sec, file.st_ctim.tv_nsec) <= std::tie(left.tv_sec, left.tv_nsec)) return true;
+  const auto [least, most] = std::minmax(head_.length_before, head_.length_after);
+  const auto is_there = [&](const Piece& one) { return piece_at(one.at, one.bytes) == one; };
+  return file.st_mtim.tv_sec <= left.tv_sec + seconds_of_write_back &&
+         std::cmp_less_equal(least, file.st_size) && std::cmp_less_equal(file.st_size, most) &&
+         std::ranges::all_of(head_.witnesses, is_there);
+}
+
+Result<> UndoFile::put_back(const std::filesystem::path& target) const {
+  const std::string what = "cannot put back the bytes of " + path_.string();
+  std::vector<std::pair<Piece, std::uint64_t>> pieces;
+  for (std::uint64_t at = sizeof head_;; at += pieces.back().first.bytes) {
+    const auto text = read_at(own_.get(), at, sizeof(Piece) + piece_bytes);
+    if (!text) return fail_errno(what);
+    // What a torn piece was for has not been overwritten.
+    const auto piece = from_stored<Piece>(*text);
+    if (!piece || piece->bytes == 0 ||
+        Piece::of(piece->at, text->substr(sizeof(Piece), piece->bytes)) != piece)
+      break;
+    pieces.emplace_back(*piece, at += sizeof(Piece));
+  }
+  // From here on the file may be anything between its two states, and a second try must still know it.
+  Head head = head_;
+  std::tie(head.length_before, head.length_after) =
+      std::minmax({head.length, head.length_before, head.length_after});
+  head.witnesses = {};
+  const Fd file{::open(target.c_str(), O_WRONLY | O_CLOEXEC)};
+  if (!file || !write_at(own_.get(), 0, stored(head))) return fail_errno(what);
+  // A child of fork may have saved a piece again.
+  for (const auto& [piece, at] : pieces | std::views::reverse) {
+    const auto text = read_at(own_.get(), at, piece.bytes);
+    if (!text || !write_at(file.get(), piece.at, *text)) return fail_errno(what);
+  }
+  if (::ftruncate(file.get(), static_cast<off_t>(head.length)) != 0 || ::fdatasync(file.get()) != 0)
+    return fail_errno(what);
+  return {};
+}
+
+Result<> UndoFile::recover(int descriptor) {
+  const auto ticket = job::Ticket::from_environment();
+  const bool writes = (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
+  if (!writes && (!ticket || ticket->attempt < 2)) return {};
+  const std::filesystem::path target = path_behind(descriptor);
+  UndoFile undo;
+  undo.descriptor_ = descriptor;
+  undo.path_ = beside(target, ".fdsm-undo");
+  if (!is_own_file(undo.path_)) return {};
+  undo.own_.reset(::open(undo.path_.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
+  if (!undo.own_) return errno == ENOENT ? Result<>{} : fail_errno("cannot open " + undo.path_.string());
+  lock(undo.own_, Holder::mender);
+  if (status_behind(undo.own_.get()).st_nlink == 0) return {};
+  const auto text = read_at(undo.own_.get(), 0, sizeof(Head));
+  if (!text) return fail_errno("cannot read " + undo.path_.string());
+  const auto head = from_stored<Head>(*text);
+  undo.head_ = head.value_or(Head{});
+  // A lock may not cross hosts, and a lost host may still hold one. The attempt tells more.
+  const bool is_of_this_job = ticket && ticket->cluster == undo.head_.cluster;
+  if (is_of_this_job ? undo.head_.attempt >= ticket->attempt : !writes || !lock(undo.own_, Holder::writer))
+    return {};
+  if (head && head->format == Head{}.format && (length_of(descriptor) != 0 || head->length_after == 0)) {
+    if (undo.is_as_left()) {
+      FDSM_TRY(undo.put_back(target));
+    } else {
+      say(target.native(), " has changed since its writer was killed, so its last writes are not undone");
+    }
+  }
+  // Emptied first, since NFS only renames a file that is open.
+  if (::ftruncate(undo.own_.get(), 0) != 0 || ::fsync(undo.own_.get()) != 0)
+    return fail_errno("cannot remove " + undo.path_.string());
+  ::unlink(undo.path_.c_str());
+  return {};
+}
+
+}  // namespace fdsm

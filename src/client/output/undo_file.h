@@ -1,0 +1,69 @@
+// The old bytes of a file that is being changed in place, in .NAME.fdsm-undo. HDF5 writes in no safe order,
+// and NetCDF moves all data when a header grows, so a kill can spoil what earlier checkpoints have saved.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <string_view>
+#include <vector>
+
+#include "system/fd.h"
+#include "system/result.h"
+
+namespace fdsm {
+
+/// It exists from the first change of a whole file until that is whole again. For one thread at a time.
+class UndoFile {
+ public:
+  /// Unless it is `durable`, it bears only the loss of its process, and not that of the host.
+  [[nodiscard]] static Result<UndoFile> begin(int descriptor, bool durable);
+  /// For one that has just been opened. Undoes the changes of a writer who has been killed.
+  [[nodiscard]] static Result<> recover(int descriptor);
+
+  [[nodiscard]] Result<> before_write(std::uint64_t at, std::uint64_t bytes);
+  [[nodiscard]] Result<> before_resize(std::uint64_t length);
+  /// After either, with the bytes that were written.
+  void after_change(std::uint64_t at, std::string_view written);
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+
+ private:
+  /// The stored form of some bytes of the file. After the head, each is followed by those bytes.
+  struct Piece {
+    std::uint64_t at = 0;
+    std::uint64_t bytes = 0;
+    std::uint64_t digest = 0;
+
+    [[nodiscard]] static Piece of(std::uint64_t at, std::string_view text);
+    bool operator==(const Piece&) const = default;
+  };
+  /// The stored form.
+  struct Head {
+    std::array<char, 8> format{'f', 'd', 'u', 'n', 'd', 'o', '1', '\n'};
+    std::uint64_t cluster = 0;  ///< These two are zero outside a job.
+    std::uint64_t attempt = 0;
+    std::uint64_t length = 0;  ///< To go back to.
+    // These tell the file from one that somebody else has changed or replaced since.
+    std::uint64_t length_before = 0;
+    std::uint64_t length_after = 0;
+    std::array<Piece, 2> witnesses;  ///< Its first bytes, and those last written.
+  };
+
+  UndoFile() = default;
+  [[nodiscard]] Result<> before_change(std::uint64_t from, std::uint64_t until, std::uint64_t length);
+  [[nodiscard]] Result<> save(std::uint64_t from, std::uint64_t until);
+  [[nodiscard]] Piece piece_at(std::uint64_t at, std::uint64_t bytes) const;
+  [[nodiscard]] bool is_as_left() const;
+  [[nodiscard]] Result<> put_back(const std::filesystem::path& target) const;
+
+  int descriptor_ = -1;  ///< Of the file that is changed.
+  std::filesystem::path path_;
+  Fd own_;
+  Head head_;
+  bool durable_ = false;
+  bool has_durable_name_ = false;
+  std::vector<bool> is_saved_;  ///< For each piece.
+  std::uint64_t pieces_ahead_ = 0;
+};
+
+}  // namespace fdsm

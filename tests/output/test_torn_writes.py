@@ -1,0 +1,135 @@
+"""NetCDF and HDF5 files bear a kill in the middle of a write, and checkpoints sync them."""
+
+import sys
+import unittest
+
+from models import ModelTest, python
+from user import run
+
+# With $TEAR, the process dies before the nth change of a file in out/. It lists the syncs in any case.
+SHIM = r"""
+    #define _GNU_SOURCE
+    #include <signal.h>
+    #include <stdio.h>
+    #include <stdlib.h>
+    #include <string.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    static const char* name_of(int file) {
+      static __thread char path[4096];
+      char link[40];
+      sprintf(link, "/proc/self/fd/%d", file), memset(path, 0, sizeof path);
+      return readlink(link, path, sizeof path - 1) > 0 ? strstr(path, "/out/") : NULL;
+    }
+    static int is_output(int file) { return name_of(file) && name_of(file)[5] != '.'; }
+    static long change(long call, int file, long a, long b, long c) {
+      static int count;
+      if (getenv("TEAR") && is_output(file) && ++count == atoi(getenv("TEAR"))) raise(SIGKILL);
+      return syscall(call, file, a, b, c);
+    }
+    ssize_t write(int file, const void* data, size_t bytes) {
+      return change(SYS_write, file, (long)data, bytes, 0);
+    }
+    ssize_t pwrite(int file, const void* data, size_t bytes, off_t at) {
+      return change(SYS_pwrite64, file, (long)data, bytes, at);
+    }
+    int fdatasync(int file) {
+      if (name_of(file)) dprintf(2, "synced %s\n", name_of(file));
+      return is_output(file) && getenv("BAD_DISK") ? syscall(SYS_fdatasync, -1) : 0;
+    }"""
+
+
+class TornWrites(ModelTest):
+    def setUp(self):
+        super().setUp()
+        (self.folder / "out").mkdir()
+        (self.folder / "shim.c").write_text(SHIM)
+        run("cc", "-shared", "-fPIC", "shim.c", "-o", "shim.so", cwd=self.folder)
+
+    def model(self, code, *options, **how):
+        return self.job(("env", "LD_PRELOAD=./shim.so", *python(code)), *options, **how)
+
+    def tear_step_two(self, writes, code):
+        """`take(step)` is torn in one attempt for each number, and `check()` comes last."""
+        output = self.model(code + f"""
+            first, tears = block.restore(), {writes}[int(os.environ["FDSM_ATTEMPT"]) - 1:]
+            for step in range(first + 1, 3):
+                if step == 2 and tears:
+                    os.environ["TEAR"] = str(tears[0])
+                take(step), block.checkpoint(step)
+            check()
+            """)
+        self.assertIn(f"{len(writes)} restarts", output)
+        self.assertEqual(list(self.folder.glob("out/.*")), [])
+
+    def test_hdf5_files_of_each_format_even_if_the_kill_comes_as_one_is_mended(self):
+        self.tear_step_two((42, 1, 25, 46, 39), """
+            import h5py
+            kinds = {"out/old": {}, "out/new": {"libver": "latest"}, "out/split": {"driver": "split"}}
+            files = []
+            def take(step):
+                files[:] = files or [h5py.File(name, "r+" if step > 1 else "w", **kinds[name])
+                                     for name in kinds]
+                for n in range(12):
+                    for file in files:
+                        file[f"{n}-{step}"] = [n, step]
+            def check():
+                for file in files:
+                    found = {name: list(file[name]) for name in file}
+                    assert found == {f"{n}-{step}": [n, step] for n in range(12) for step in (1, 2)}
+            """)
+
+    def test_a_classic_netcdf_file_whose_data_moves_for_a_longer_header(self):
+        self.tear_step_two((30, 40), """
+            import netCDF4, numpy
+            def take(step):
+                with netCDF4.Dataset("out/x", "wa"[step - 1], format="NETCDF3_CLASSIC") as file:
+                    if step == 1:
+                        file.createVariable("x", "i4", file.createDimension("x", 99999))[:] = range(99999)
+                    file.history = "step " * step * 100
+            def check():
+                assert numpy.array_equal(netCDF4.Dataset("out/x")["x"][:], range(99999))
+            """)
+
+    def test_what_the_program_has_flushed_or_has_left_as_it_succeeded_stays(self):
+        code = """
+            import h5py
+            block.restore(); file = h5py.File("out/x", "a")
+            if "flushed" not in file:
+                assert not os.path.exists("died")
+                file["flushed"] = [0] * 99999; file.flush(), die_once()
+            print("found", file["flushed"][-1], flush=True)
+            file["flushed"][:] = [7] * 99999; block.close(), os._exit(0)
+            """
+        self.assertIn("found 0", self.model(code))
+        self.assertIn("found 7", self.model(code, "--fresh"))
+
+    def test_a_file_that_has_been_replaced_since_the_kill_is_left_alone(self):
+        code = """
+            import h5py
+            block.restore(); file = h5py.File("out/x", "a"); print(list(file))
+            file.require_group("saved"), block.checkpoint(1)
+            file["undone"] = [0] * 99999; die_once()
+            """
+        self.model(code, "--max-restarts", 0, status=137)
+        run(sys.executable, "-c", "import h5py; h5py.File('out/x', 'w')['other'] = 1", cwd=self.folder)
+        self.assertIn("['other']", self.model(code, "--continue"))
+
+    def test_a_checkpoint_syncs_open_and_closed_files_and_is_refused_if_that_fails(self):
+        output = self.model("""
+            import netCDF4
+            block.restore()
+            files = [netCDF4.Dataset(f"out/{kind}-{n}", "w", format=kind)
+                     for n in (0, 1) for kind in ("NETCDF4", "NETCDF3_CLASSIC")]
+            files[0].close(), files[1].close(), block.checkpoint(1), os.write(2, b"checkpointed")
+            files[2].close(); os.environ["BAD_DISK"] = "1"; files[3].title = "x"
+            block.checkpoint(2)
+            """, status=1)
+        before, after = output.split("checkpointed", 1)
+        for name in "NETCDF4-0", "NETCDF4-1", "NETCDF3_CLASSIC-0", "NETCDF3_CLASSIC-1":
+            self.assertIn(f"synced /out/{name}\n", before)
+        self.assertIn("no checkpoint was taken: cannot sync out/NETCDF3_CLASSIC-1", after)
+
+
+if __name__ == "__main__":
+    unittest.main()
