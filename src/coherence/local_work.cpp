@@ -268,6 +268,7 @@ bool LocalWork::catching_up() {
 }
 
 void LocalWork::stall(Page& page) {
+  if (page.demand().faulted_at != Time{}) frames_.note_fault_held_back();
   if (context_.layout.in_block(page.id) && record_comes_first()) waits_for_record_ = true;
   if (!std::exchange(page.traffic().stalled, true)) stalled_.push_back(page.id);
 }

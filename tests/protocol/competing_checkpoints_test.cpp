@@ -34,5 +34,33 @@ TEST(CompetingCheckpoints, NoneOfManyIsOvertakenForLong) {
   EXPECT_LE(all.most_overtakers, 2U * hosts);
 }
 
+Task copy_upwards(Process& process) {
+  for (std::uint64_t value = 1;; ++value) {
+    co_await process.touch(PageId{0}, Access::read);
+    co_await process.touch(PageId{1}, Access::write, PageId{0});
+    process.store({PageId{1}, 0}, value);
+    co_await process.sleep(100us);
+  }
+}
+
+Task write_below(Process& process) {
+  for (std::uint64_t value = 1;; ++value) co_await process.write({PageId{0}, 0}, value);
+}
+
+// The store waits for the checkpoint, the checkpoint for the write, and the write for the page that is held.
+TEST(CompetingCheckpoints, NoneWaitsLongerForAPageThatIsHeldForAStoreWhichItHoldsBack) {
+  JobStory story{5};
+  for (Machine& machine : story.cluster().machines()) machine.disk().latency = 5ms;
+  Process& copier = story.map(NodeId{0});
+  copier.start_thread(copy_upwards(copier));
+  Process& writer = story.attach(NodeId{1});
+  writer.start_thread(write_below(writer));
+  Process& saver = story.attach(NodeId{0});
+  for (std::uint64_t step = 0; step < 200; ++step) {
+    ASSERT_EQ(story.outcome(saver.call(checkpoint(step)), Story::bound), Outcome::ok) << step;
+    story.wait(50ms + step % 10 * 700us);
+  }
+}
+
 }  // namespace
 }  // namespace fdsm::sim
