@@ -1,6 +1,6 @@
 # A pipe or a here-document on standard input read as empty
 
-- **Found by:** The developers, by reading, and by a review of the manual's caveats.
+- **Found by:** The developers, by reading, and an independent tester of the operator's tools.
 - **How it showed:** Under `fdsm batch 5 ./model <<END`, rank 0 read nothing, with no message. Under `join --launcher` it read its input in the first launch, and nothing after a loss. A model with defaults then gives another result, with status 0.
 - **Cause:** Both commands knew only files. Since version 5.1, bash makes a short here-document a pipe. `fdsm batch` also gave a file from its first byte, whatever the script had read.
 - **Fix:** `fdsm batch` waits for a pipe's end, and goes on with a copy, which is compared between submissions like any file. What fits in the pipe stays there, for a `while read` loop around the command.

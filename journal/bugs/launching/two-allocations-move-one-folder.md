@@ -1,5 +1,7 @@
 # Two allocations both moved one folder
 
+Status: fixed. For its costs today, see [host-without-power-blocks-move.md](host-without-power-blocks-move.md) and the known issue `killed-start-blocks-move`.
+
 - **Found by:** An independent test of the launcher. The data stayed right in five races.
 - **How it showed:** Two allocations started at once on a shared folder, and the second moved the cluster away from the first.
 - **Cause:** A move asked only whether nodes run. Between a command's look at the description and its nodes' start, nothing showed that it was there.

@@ -1,5 +1,7 @@
 # Each reader finds out by itself that its answers to an owner are lost
 
+Status: open, as `one-way-cuts-found-in-turn`.
+
 **Found by** the simulator: one of 3,000 new seeds with `--hosts 48 --weather one-failure --load clients`. **Still open.** The guarantees count each broken link as a failure, and the simulator counts them all as one.
 
 **How it shows.** A third of one host's links were cut, each in one direction. A healthy host waited 0.547 s for a page that it owned, where a lease of 0.4 s allows 0.533 s.

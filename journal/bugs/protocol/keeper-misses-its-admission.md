@@ -1,5 +1,7 @@
 # A keeper that had caught up did not count
 
+Status: closed. [The checker was wrong](#closed-the-checker-was-wrong).
+
 - **Found by:** The simulator, in seed 7489790: "three healthy keepers did not serve".
 - **How it shows:** After a storm, only a requester and three keepers that have caught up are healed. The shard waits until another keeper is back. Nothing is lost.
 - **Cause, in part:** One of the three had restarted on an old disk, and led the reset that admitted it. Disks filled up in the middle of that reset. Its `Open` names it as admitted,
