@@ -69,6 +69,14 @@ class Relaunch(JobTest):
         self.await_restart(job)
         self.finish(job)
 
+    def test_so_is_a_later_launch_whose_daemon_goes_before_any_rank_has_joined(self):
+        (self.folder / "launcher").write_text("rm struck 2>/dev/null && exit 205" + LAUNCHER)
+        job = self.start()
+        (self.folder / "struck").touch()
+        self.signal_rank(signal.SIGKILL)
+        self.await_restart(job)
+        self.finish(job)
+
     def kill_a_rank_that_has_read(self, redirection):
         reader = "sh", "-c", 'echo "read $(head -c 9 <&9 | wc -c)"; exec "$@"', "sh"
         (self.folder / "launcher").write_text("exec 9<&0" + LAUNCHER)

@@ -46,8 +46,7 @@ class Relauncher {
       const auto left = answering_nodes();
       FDSM_TRY(left);
       const bool lost = std::exchange(lost_own_nodes_, false) || !std::ranges::includes(*left, *nodes) ||
-                        // Open MPI gives 132 if it cannot start a rank, as if a signal had come.
-                        (gathered ? was_lost(*after, *status) : *status == 128 + SIGKILL);
+                        (gathered ? was_lost(*after, *status) : was_lost_early(begun, *status));
       if (*status == 0) {
         // A site's script around mpirun may drop its status.
         status = gathered ? std::max<int>(after->status, 1) : 1;
@@ -100,6 +99,10 @@ class Relauncher {
     // No `join` has lived to tell. After MPI_Abort that is MPI's doing, and the status is the program's.
     return status == 0 || status > 128 || (status == 1 && record.blame == job::Blame::other_rank);
   }
+
+  /// Before any rank had joined. A line that has begun the job once is sound, and `join` refuses with 1.
+  /// Otherwise only a kill counts: Open MPI gives 132 if it cannot start a rank, as if a signal had come.
+  static bool was_lost_early(bool begun, int status) { return begun ? status != 1 : status == 128 + SIGKILL; }
 
   bool rewind_input() {
     Fd anew = source_.from_start(true);
