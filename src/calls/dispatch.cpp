@@ -63,8 +63,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
           [&](const call::Beats&) { finish(id, {}); },
           [&](const call::OpenRefresh& refresh) {
             std::uint64_t& open = open_refreshes_[{process.rank, refresh.array}];
-            if (refresh.replaces) open = refresh.exchange;
-            finish(id, {.value = open});
+            finish(id, {.value = refresh.replaces ? std::exchange(open, refresh.exchange) : open});
           },
           [&](const call::Where& where) { coherence_.demand(where.page).locates.push_back(id); },
           [&](const call::Modify& modify) {

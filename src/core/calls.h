@@ -95,8 +95,8 @@ struct Unlock {
   bool unused = false;
   bool broken = false;  ///< The section was left half done.
 };
-/// Answered at once, with the exchange of this rank's tile that has timed out, or zero. Any of the rank's
-/// processes may go on with it.
+/// Answered at once, with a word that the node keeps for all of this rank's processes during an attempt, such
+/// as the exchange of a tile that has timed out. It begins as zero.
 struct OpenRefresh {
   std::uint32_t array = 0;
   bool replaces = false;

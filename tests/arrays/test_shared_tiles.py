@@ -2,7 +2,6 @@
 
 import textwrap
 
-from known_issue import known_issue
 from test_tiles import TileTest
 
 TURNS = """
@@ -100,20 +99,16 @@ class SharedTiles(TileTest):
         self.turns("""
             def work(first):
                 steps(older := open_on(first), 2)
-                newer = open_on(second := fdsm.attach())
-                first.barrier()
-                for handle in first, second:
-                    handle.set_timeout(3)
-                try:
-                    steps(newer if rank == 0 else older, 1)
-                except fdsm.Unknown:
-                    open("timed out", "w").close()
-                for handle in first, second:
-                    handle.set_timeout(None)
-                open(f"done {rank}", "w").close()
-                while not all(os.path.exists(f"done {other}") for other in range(3)):
-                    time.sleep(0.01)
+                newer = open_on(fdsm.attach())
+                for turn in 0, 1, 2:
+                    steps(newer if rank == turn else older, 2)
             in_worker(work)
         """)
-        with known_issue("mixed-openings-hang-refresh"):
-            self.assertFalse((self.folder / "timed out").exists(), "the refresh timed out")
+
+    def test_only_one_rank_restores_through_a_worker(self):
+        self.turns("""
+            steps(tile, 2)
+            block.checkpoint(1)
+            in_worker(lambda own: own.restore()) if rank == 0 else block.restore()
+            steps(tile, 3)
+        """)

@@ -16,6 +16,8 @@ constexpr int number_bits = 16;
 static_assert(arrays::most_arrays < 1U << number_bits);
 /// A count above this is taken for another cut's cells, and begins again before it could wrap.
 constexpr std::uint64_t highest_start = std::uint64_t{1} << 40;
+/// In the next exchange's word, it tells the rank's older openings of a new one. No wait ends on it.
+constexpr std::uint64_t opened_anew = (1U << number_bits) - 1;
 
 }  // namespace
 
@@ -50,7 +52,8 @@ Tile::Tile(Attachment& self, std::byte* block, arrays::Premises premises, const 
                    berths[*other] + theirs.cells,
                    berths[*other] + theirs.word});
   }
-  found_ = last_exchange();
+  if (tiles_.count() > 1 && recall(Memo::met_after, 0) != 0 && !out_.empty())
+    word(out_.front(), last_exchange() + 1) = opened_anew;
 }
 
 Checked<bool> Tile::in_place() const {
@@ -61,7 +64,6 @@ Checked<void> Tile::after_restore() {
   const auto stayed = in_place();
   ARRAYS_TRY(stayed);
   if (!*stayed) ARRAYS_TRY(Opening{self_, array(), cut()}.repeat());
-  found_ = last_exchange();
   return {};
 }
 
@@ -99,6 +101,20 @@ std::uint64_t Tile::last_exchange() const {
   return last;
 }
 
+Checked<void> Tile::meet_if_due() {
+  const std::uint64_t now = std::uint64_t{self_.link->channel().arrangement.load().restores} + 1;
+  const bool is_first = met_after_ != now;
+  const bool may_be_due = is_first || out_.empty() || word(out_.front(), last_exchange() + 1) == opened_anew;
+  if (is_first) fetch_ahead();
+  if (may_be_due && tiles_.count() > 1 && recall(Memo::met_after) != now) {
+    ARRAYS_TRY(agree_on_count());
+    recall(Memo::met_after, now);
+  }
+  met_after_ = now;
+  if (is_first) declare_mailboxes();
+  return {};
+}
+
 // The words may hold another cut's cells, or the counts of a run that ended in the middle of an exchange.
 // They are changed only once all ranks have come, since one may still be waiting for the last.
 Checked<void> Tile::agree_on_count() const {
@@ -113,16 +129,16 @@ Checked<void> Tile::agree_on_count() const {
     word(passage, *last + 1) = 0;
     word(passage, *last) = value_of(*last);
   }
-  open_exchange(0);
+  recall(Memo::open_exchange, 0);
   ++meeting.part;
   return arrays::ask(*self_.link, call::Barrier{meeting}, {}).map([](const Answer&) {});
 }
 
-std::uint64_t Tile::open_exchange(std::optional<std::uint64_t> replacement) const {
+std::uint64_t Tile::recall(Memo memo, std::optional<std::uint64_t> replacement) const {
   // It fails only if the node is lost or has fenced the process, which ends a rank.
   const auto whole = Caller::Whole::to_the_end(*self_.link);
   return self_.link
-      ->call(call::OpenRefresh{static_cast<std::uint32_t>(number()), replacement.has_value(),
+      ->call(call::OpenRefresh{static_cast<std::uint32_t>(2 * number() + raw(memo)), replacement.has_value(),
                                replacement.value_or(0)})
       .value;
 }
@@ -160,21 +176,13 @@ int Tile::refresh() {
     if (!*stayed)
       return fail(Outcome::invalid, "the tile's array has been cut anew; release it and open it again");
   }
-  if (found_) {
-    fetch_ahead();
-    // Counts only rise, so this tells whether another process of the rank has held the meeting since.
-    if (found_ == last_exchange()) {
-      if (const auto agreed = agree_on_count(); !agreed) return arrays::report(agreed.error());
-    }
-    found_.reset();
-    declare_mailboxes();
-  }
+  if (const auto met = meet_if_due(); !met) return arrays::report(met.error());
   std::uint64_t exchange = last_exchange();
-  const bool goes_on = exchange != 0 && finished_ != exchange && open_exchange() == exchange;
+  const bool goes_on = exchange != 0 && finished_ != exchange && recall(Memo::open_exchange) == exchange;
   if (!goes_on) send(++exchange);
   const int code = receive(exchange);
   finished_ = code == FDSM_OK ? std::optional{exchange} : std::nullopt;
-  if (goes_on == finished_.has_value()) open_exchange(finished_ ? 0 : exchange);
+  if (goes_on == finished_.has_value()) recall(Memo::open_exchange, finished_ ? 0 : exchange);
   return code;
 }
 

@@ -38,6 +38,12 @@ class Tile {
     std::uint64_t word = 0;
   };
 
+  /// What the node remembers for all the rank's processes. See call::OpenRefresh.
+  enum class Memo : std::uint8_t {
+    open_exchange,  ///< The one that has timed out.
+    met_after,      ///< One more than the count of restores at the last meeting. An opening clears it.
+  };
+
   [[nodiscard]] arrays::Checked<bool> in_place() const;
   void fetch_ahead() const;
   void declare_mailboxes() const;
@@ -45,10 +51,12 @@ class Tile {
   [[nodiscard]] std::uint64_t value_of(std::uint64_t exchange) const;
   /// The last that any process of this rank has sent. Zero if the mailboxes show none.
   [[nodiscard]] std::uint64_t last_exchange() const;
+  /// Holds the meeting after an opening or a restore, unless another process or handle of the rank has.
+  [[nodiscard]] arrays::Checked<void> meet_if_due();
   /// Gives all ranks the same last exchange.
   [[nodiscard]] arrays::Checked<void> agree_on_count() const;
-  /// See call::OpenRefresh.
-  std::uint64_t open_exchange(std::optional<std::uint64_t> replacement = {}) const;
+  /// Returns what the node had.
+  std::uint64_t recall(Memo memo, std::optional<std::uint64_t> replacement = {}) const;
   void send(std::uint64_t exchange) const;
   [[nodiscard]] int receive(std::uint64_t exchange) const;
 
@@ -64,8 +72,7 @@ class Tile {
   std::vector<Passage> in_;
   std::vector<arrays::Runs> wrapped_;  ///< From the tile to its own halos.
 
-  /// Until its first refresh: the last exchange at the opening or the restore.
-  std::optional<std::uint64_t> found_;
+  std::uint64_t met_after_ = 0;  ///< As this handle last knew it.
   std::optional<std::uint64_t> finished_;  ///< The last exchange that this handle has seen to its end.
 };
 
