@@ -310,7 +310,7 @@ void Caller::release() {
 void Caller::wait_for_answer(Slot& slot, Kind kind) {
   const auto answered = [&] { return slot.state.load(std::memory_order_relaxed) == State::answered; };
   const auto go_to_sleep = [&] {
-    const bool for_ranks = kind == Kind::collective ||
+    const bool for_ranks = kind == Kind::collective || kind == Kind::wait || kind == Kind::lock ||
                            (kind == Kind::inquiry && slot.request.variety == raw(Purpose::Kind::step));
     // In a checkpoint's later calls its stores could be held back, until this very thread has answered.
     if (const auto errand = for_ranks && !must_be_heard_ ? errand_in_waits.load() : nullptr) {
