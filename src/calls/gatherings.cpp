@@ -69,6 +69,8 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
   if (!Checkpoints::concerns(purpose))
     return finish(id, refusal("that is neither a checkpoint nor a restore"));
   const Process& process = processes_.at(caller);
+  if (process.attempt != 0 && purpose.kind != Purpose::Kind::restore)
+    made.purpose.root = checkpoints_.pacer().numbers_of(process.rank);
   // The checkpoint is then over, and has let the lock in.
   const bool repeats = process.attempt != 0 && open_call_of(process.rank) == purpose;
   const bool locked = purpose.kind != Purpose::Kind::restore && !repeats && in_section(caller);

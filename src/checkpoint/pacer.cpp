@@ -22,7 +22,7 @@ constexpr int leases_for_a_poll = 60;
 }  // namespace
 
 void Pacer::begin(const Membership& membership, bool leads) {
-  for (auto& [number, rank] : ranks_) take_back(rank);
+  for (auto& [number, rank] : ranks_) hand_over(rank, {});
   ranks_.clear();
   for (std::uint32_t rank = 0; rank < membership.nodes.size(); ++rank) {
     if (membership.nodes[rank] == context_.self.node) ranks_[rank];
@@ -35,9 +35,12 @@ void Pacer::begin(const Membership& membership, bool leads) {
             .stepped_at = context_.now};
 }
 
-void Pacer::ask(std::uint32_t rank, ProcessId process) {
-  take_back(ranks_.at(rank));
-  ranks_.at(rank).holder = process;
+void Pacer::ask(std::uint32_t rank, ProcessId process) { hand_over(ranks_.at(rank), process); }
+
+void Pacer::hand_over(Rank& rank, std::optional<ProcessId> next) {
+  take_back(rank);
+  if (const auto last = std::exchange(rank.holder, next))
+    rank.numbers += context_.ports.programs.take_step_numbers(*last);
 }
 
 std::optional<call::Step::Is> Pacer::answer(std::uint32_t rank) {
@@ -46,6 +49,7 @@ std::optional<call::Step::Is> Pacer::answer(std::uint32_t rank) {
   if (asking.credits != 0) return call::Step::ordinary;
   if (wants_one() && !choosing()) {
     state_.told_at = context_.now;
+    asking.numbers_when_due = asking.numbers;
     return call::Step::due;
   }
   state_.held_since = std::min(state_.held_since, context_.now);
@@ -56,9 +60,7 @@ std::optional<call::Step::Is> Pacer::answer(std::uint32_t rank) {
 
 void Pacer::forget(ProcessId process) {
   for (auto& [number, rank] : ranks_) {
-    if (rank.holder != process) continue;
-    take_back(rank);
-    rank.holder.reset();
+    if (rank.holder == process) hand_over(rank, {});
   }
 }
 

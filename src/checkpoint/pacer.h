@@ -24,6 +24,10 @@ class Pacer {
   /// Empty while it must wait. If the step is ordinary, the process has credits.
   [[nodiscard]] std::optional<call::Step::Is> answer(std::uint32_t rank);
   void forget(ProcessId process);
+  /// A digest of the numbers that the rank gave its steps before the last that was due. Alike in all ranks.
+  [[nodiscard]] std::uint32_t numbers_of(std::uint32_t rank) const {
+    return ranks_.contains(rank) ? ranks_.at(rank).numbers_when_due : 0;
+  }
 
   /// The stages of any checkpoint of the ranks, or of a restore, which has only the first two.
   void note_call();
@@ -41,6 +45,8 @@ class Pacer {
     std::uint64_t reach = 0;  ///< The steps that it has passed, and its credits.
     std::uint64_t credits = 0;
     std::optional<ProcessId> holder;
+    std::uint32_t numbers = 0;
+    std::uint32_t numbers_when_due = 0;
   };
   /// A poll gives the highest of each.
   struct Vote {
@@ -80,6 +86,7 @@ class Pacer {
   [[nodiscard]] std::uint64_t limit() const;
   [[nodiscard]] Duration period() const;
   void take_back(Rank& rank);
+  void hand_over(Rank& rank, std::optional<ProcessId> next);
   void grant(Rank& rank);
   bool vote(bool under_way);
   void count(const Tally& whole);

@@ -1,5 +1,8 @@
 #include "client/steps.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include "client/attachment.h"
 #include "client/connection/process.h"
 #include "client/open_call.h"
@@ -13,7 +16,11 @@ bool take_one(std::atomic<std::uint64_t>& count) {
   return left != 0;
 }
 
-bool spend_credit(const NodeLink& link) { return take_one(link.channel().credits); }
+bool spend_credit(const NodeLink& link, std::uint64_t step) {
+  if (!take_one(link.channel().credits)) return false;
+  link.channel().step_numbers += static_cast<std::uint32_t>(XXH3_64bits(&step, sizeof step));
+  return true;
+}
 
 constexpr std::uint64_t most_refusals = 10;
 
@@ -43,7 +50,7 @@ int Steps::decide(Attachment& self, std::uint64_t step, Asker asker, bool& due) 
       const Time now = boot_time();
       stage_ =
           saved_at_ && now - *saved_at_ < cadence_.gap(now - attached_at_) ? Stage::ordinary : Stage::due;
-    } else if (stage_ != Stage::meeting && spend_credit(*self.link)) {
+    } else if (stage_ != Stage::meeting && spend_credit(*self.link, step)) {
       stage_ = Stage::ordinary;
     } else if (const int code = as_one_call(&self, [&](Attachment&) { return ask_node(self, step); });
                code != FDSM_OK) {
@@ -67,7 +74,7 @@ int Steps::ask_node(Attachment& self, std::uint64_t step) {
     if (answer.value == call::Step::first) stage_ = Stage::meeting;
     if (answer.value == call::Step::due) stage_ = Stage::due;
     // The node may have taken its credits back already.
-    if (answer.value == call::Step::ordinary && spend_credit(*self.link)) stage_ = Stage::ordinary;
+    if (answer.value == call::Step::ordinary && spend_credit(*self.link, step)) stage_ = Stage::ordinary;
   } while (stage_ == Stage::undecided || stage_ == Stage::meeting);
   return FDSM_OK;
 }

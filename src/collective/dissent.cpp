@@ -16,7 +16,10 @@ std::string describe_dissent(const Tally& tally) {
   std::string second = call_of(tally.dissent.purpose);
   if (first == second) {
     const bool same_arguments = tally.first.purpose.argument == tally.dissent.purpose.argument;
-    second += same_arguments ? " but is at another point of it" : " with another array or tiling";
+    second += tally.first.purpose.root != tally.dissent.purpose.root
+                  ? " but has given fdsm_step other numbers before"
+              : same_arguments ? " but is at another point of it"
+                               : " with another array or tiling";
   }
   return fmt::format(
       "rank {} called {} where rank {} called {}; every rank must make the same collective "

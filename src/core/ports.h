@@ -227,6 +227,8 @@ class Programs {
   [[nodiscard]] virtual std::uint64_t exchange_credits(ProcessId /*process*/, std::uint64_t /*credits*/) {
     return 0;
   }
+  /// A sum over the numbers of the steps that it has passed since the last time. Likewise.
+  [[nodiscard]] virtual std::uint32_t take_step_numbers(ProcessId /*process*/) { return 0; }
   /// Of that rank's processes, with the furthest of those that have gone. Valid for this turn.
   [[nodiscard]] virtual std::vector<Desk*> desks(std::uint32_t /*attempt*/, std::uint32_t /*rank*/) {
     return {};

@@ -41,7 +41,7 @@ struct Purpose {
   Kind kind = Kind::barrier;
   Element element = Element::byte;
   Reduction reduction = Reduction::none;
-  std::uint32_t root = 0;
+  std::uint32_t root = 0;      ///< In a job's checkpoint, its node puts Pacer::numbers_of here.
   std::uint64_t argument = 0;  ///< The call's step, its count of elements, or a hash of its arguments.
   std::uint32_t part = 0;      ///< Which of the call's meetings this is.
   std::uint32_t bytes = 0;     ///< Of the values that this meeting carries.

@@ -164,6 +164,18 @@ class Steps(UserTest):
         resume = "-n", 1, "--dir", self.folder / "c", "--resume", "--", sys.executable, "-c"
         self.assertIn("at 5", run(FDSM, "run", *resume, "import fdsm; print('at', fdsm.attach().restore())"))
 
+    def test_nor_are_numbers_that_have_differed_and_agree_again(self):
+        code = """if True:
+            import fdsm
+            block, step = fdsm.attach(), 1
+            block.restore(); block.step(0)
+            while step == 1:
+                while not block.checkpoint_due(step + block.rank):
+                    step += 1
+                block.checkpoint(step)"""
+        status, output = self.job(code)
+        self.assertEqual((status, "has given fdsm_step other numbers" in output), (1, True), output)
+
     def test_a_limit_of_nothing_is_refused(self):
         self.assertIn("must be above zero", self.job("", max_lost="0s")[1])
 
