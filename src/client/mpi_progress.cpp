@@ -1,5 +1,7 @@
 // MPI moves a long message only while its sender is in an MPI call. So a rank that waits for the others in a
 // call of ours makes such calls meanwhile, as it would in MPI_Barrier.
+#include "client/mpi_progress.h"
+
 #include <optional>
 
 #include "client/connection/caller.h"
@@ -48,7 +50,10 @@ int ask(Mpi::Question* question) {
   return answer;
 }
 
-/// False unless the program has MPI running, and lets this thread call it.
+[[maybe_unused]] const bool drives = (Caller::while_ranks_are_awaited(drive_mpi), true);
+
+}  // namespace
+
 bool drive_mpi() {
   // A child of fork must use neither the loader nor its parent's MPI.
   const std::optional<Mpi> mpi = fork_depth() == 0 ? find_mpi() : std::nullopt;
@@ -63,7 +68,4 @@ bool drive_mpi() {
   return true;
 }
 
-[[maybe_unused]] const bool drives = (Caller::while_ranks_are_awaited(drive_mpi), true);
-
-}  // namespace
 }  // namespace fdsm

@@ -46,6 +46,15 @@ int main() try {
   protect_interior();
   expect(!is_refused(), "its new address is saved");
 
+  std::vector<double> now(9), next(9);
+  block.protect("now", now);
+  std::swap(now, next);
+  expect(is_refused(), "a vector that has been swapped is refused");
+  block.protect("now", now);
+  expect(!is_refused(), "its new elements are saved");
+  const std::vector<double> heir = std::move(now);
+  expect(!is_refused(), "so they are once they have been moved into another vector");
+
   void* cells = std::calloc(100, 1);
   block.protect("cells", cells, 100);
   // It cannot grow in place, since one of this size is mapped by itself.

@@ -6,9 +6,10 @@ import textwrap
 import unittest
 from pathlib import Path
 
+from c_program import c_program
 from known_issue import known_issue
 from scripts import PREAMBLE, ScriptTest
-from user import BUILD, FDSM, cluster, run
+from user import BUILD, FDSM, attempt, cluster, python_on, run
 
 
 class Python(ScriptTest):
@@ -46,16 +47,46 @@ class Python(ScriptTest):
             ranks=1,
         )
 
-    def test_buffers_that_are_swapped_behind_the_librarys_back(self):
-        code = """
-            u, v = numpy.zeros(9), numpy.ones(9)
-            block.protect("u", u); block.restore()
-            u, v = v, u; block.checkpoint(1)
-            block.protect("u", u); block.restore(); print("restored", u[0])
+    def test_buffers_that_are_swapped_must_be_protected_again(self):
+        self.job(
             """
-        output = self.job(code, ranks=1)
-        with known_issue("swapped-buffers"):
-            self.assertIn("restored 1", output)
+            import types
+            def local(u, v):
+                block.protect("local", u); block.checkpoint(1)
+                u, v = v, u
+                assert "'local'" in refusal(block.checkpoint, 2)
+                block.unprotect("local")
+            u, v = numpy.zeros(9), numpy.ones(9)
+            sea = types.SimpleNamespace(levels={"now": numpy.zeros(9), "next": numpy.ones(9)})
+            block.protect("u", u); block.protect("v", v); block.protect("now", sea.levels["now"])
+            block.restore(); local(*numpy.ones((2, 9)))
+            u, v = v, u
+            assert "'u'" in refusal(block.checkpoint, 2) and "'u'" in refusal(block.restore)
+            block.protect("u", u)
+            assert "'v'" in refusal(block.checkpoint, 2)
+            block.protect("v", v); block.checkpoint(2)
+            sea.levels["now"], sea.levels["next"] = sea.levels["next"], sea.levels["now"]
+            assert "'now'" in refusal(block.checkpoint, 3)
+            """,
+            ranks=1,
+        )
+
+    def test_a_variable_that_goes_over_several_arrays_is_no_swap(self):
+        self.job(
+            """
+            def model():
+                fields, view = {}, block.array("a", 9)
+                for name in "uvw":
+                    block.protect(name, field := numpy.zeros(9))
+                    fields[name] = field
+                block.restore()
+                for step, field in enumerate(fields.values(), 1):
+                    block.checkpoint(step)
+                del view; block.release("a")
+            model()
+            """,
+            ranks=1,
+        )
 
 
 class Names(ScriptTest):
@@ -86,6 +117,28 @@ class Names(ScriptTest):
             assert "a name of its own" in refusal(phase, 3)
             block.checkpoint(2); block.restore()
             assert phase(3) == 5
+            """,
+            ranks=1,
+        )
+
+    def test_nor_does_one_that_was_short_or_has_changed_it_or_had_another_size(self):
+        self.job(
+            """
+            def phase(name, first, step=0, size=9):
+                block.protect(name, u := numpy.full(size, first))
+                if step:
+                    u += 1; block.checkpoint(step)
+                u *= 1 + (name == "changed"); block.unprotect(name)
+            block.restore()
+            for step, name in enumerate(("short", "changed", "resized"), 1):
+                for restarted in False, True:
+                    phase(name, 100)
+                    if name == "resized":
+                        phase(name, 200, size=5)
+                    if restarted:
+                        assert "a name of its own" in refusal(phase, name, 300)
+                    else:
+                        phase(name, 300, step); block.restore()
             """,
             ranks=1,
         )
@@ -162,13 +215,59 @@ class Names(ScriptTest):
             (self.folder / "model.py").write_text(PREAMBLE + start + textwrap.dedent(code))
             run(*self.command(1, "--resume"), sys.executable, self.folder / "model.py")
 
-    def test_a_rename_that_is_not_in_the_programs_own_file(self):
-        start = "block.restore(); block.protect(%r, u := numpy.zeros(9)); "
-        self.job(start % "sum" + "u += 1; block.checkpoint(1)", ranks=1)
-        ending = "\ntry:\n block.checkpoint(2)\nexcept fdsm.Invalid:\n print('refused')"
-        output = self.job(start % "total" + ending, "--resume", ranks=1)
-        with known_issue("rename-in-a-library"):
+    RENAMED = "def protect(block):\n    block.protect(%r, bytearray(9))\n"
+
+    def test_nor_does_one_in_a_module_outside_a_job(self):
+        start = f"block.restore(); sys.path.append({str(self.folder)!r}); import sea; sea.protect(block)\n"
+        with cluster(self.dir, 5):
+            for name, status in ("sum", 0), ("total", 1), ("sum", 0):
+                (self.folder / "sea.py").write_text(self.RENAMED % name)
+                with python_on(self.dir, 0, start + "block.checkpoint(1)") as process:
+                    ended, output = process.finish()
+                self.assertEqual((ended, "'sum'" in output), (status, status), output)
+
+    def test_nor_one_in_a_library(self):
+        def library(name):
+            (self.folder / "sea.c").write_text(f'const char* name(void) {{ return "{name}"; }}')
+            run("cc", "-shared", "-fPIC", "sea.c", "-o", "libsea.so", cwd=self.folder)
+            return self.folder / "libsea.so"
+
+        source = """
+            const char* name(void);
+            int main(void) {
+              fdsm_t* dsm; long sum = 0;
+              CHECK(!fdsm_attach(0, &dsm) && !fdsm_restore(dsm, 0) && !fdsm_protect(dsm, name(), &sum, 8));
+              return fdsm_checkpoint(dsm, 1) && puts(fdsm_last_error());
+            }"""
+        command = *self.command(1, "--resume"), c_program(self.folder, source, library("sum"))
+        run(*command)
+        library("total")
+        self.assertIn("has 'sum' of another build", attempt(*command)[1])
+
+    def test_a_rename_in_the_programs_input(self):
+        code = """
+            block.restore(); block.protect(open("name").read(), bytearray(9))
+            try:
+                block.checkpoint(1)
+            except fdsm.Invalid:
+                print("refused"); block.unprotect("sum")
+            """
+        for name in "sum", "total":
+            (self.folder / "name").write_text(name)
+            output = self.job(code, "--resume", ranks=1)
+        with known_issue("rename-in-the-input"):
             self.assertIn("refused", output)
+
+    def test_the_next_phase_of_the_same_program_is_no_rename(self):
+        self.job(
+            """
+            for step in range(block.restore() + 1, 4):
+                append(f"phase{step}.py", "pass"); __import__("importlib").invalidate_caches()
+                __import__(f"phase{step}")
+                block.protect(f"u{step}", bytearray(9)); block.checkpoint(step); die()
+            """,
+            ranks=1,
+        )
 
     def test_what_only_a_worker_has_registered_refuses_the_ranks_checkpoint(self):
         self.job(
@@ -188,9 +287,24 @@ class Names(ScriptTest):
 
 
 class Released(ScriptTest):
-    def test_values_that_were_saved_with_no_form_or_build_come_back(self):
+    def resume(self, code):
         packed = Path(__file__).parent / "golden" / "variables.fdsm.xz"
         (self.folder / "image.fdsm").write_bytes(lzma.decompress(packed.read_bytes()))
+        with cluster(self.folder / "c", 5):
+            run(FDSM, "load", "--dir", "c", "image.fdsm", cwd=self.folder)
+            self.job(code, "--resume")
+
+    def test_one_that_is_renamed_does_not_start_over(self):
+        self.resume(
+            """
+            block.protect("early", early := numpy.zeros(6))
+            block.restore(); block.protect("later", u := numpy.zeros(5 + rank, int))
+            assert "another build" in refusal(block.checkpoint, 6)
+            block.protect("late", u); block.checkpoint(6)
+            """
+        )
+
+    def test_values_that_were_saved_with_no_form_or_build_come_back(self):
         code = """
             early, ended, late = numpy.zeros((2, 3), order="F"), numpy.zeros(2), numpy.zeros(5 + rank, int)
             block.protect("early", early); block.protect("ended", ended)
@@ -200,14 +314,25 @@ class Released(ScriptTest):
             if step == 5:
                 block.checkpoint(6); die()
             """
-        with cluster(self.folder / "c", 5):
-            run(FDSM, "load", "--dir", "c", "image.fdsm", cwd=self.folder)
-            self.job(code, "--resume")
+        self.resume(code)
 
 
 class Cxx(ScriptTest):
     def test_freed_memory_and_whole_objects(self):
         run(*self.command(2), BUILD / "bin" / "test-moved")
+
+    def test_pointers_that_are_swapped_behind_the_librarys_back(self):
+        source = """
+            int main(void) {
+              fdsm_t* dsm; long levels[2] = {0, 1}, *u = levels;
+              CHECK(!fdsm_attach(0, &dsm) && !fdsm_protect(dsm, "u", u, 8) && !fdsm_restore(dsm, 0));
+              u = levels + 1;
+              CHECK(!fdsm_checkpoint(dsm, 1) && !fdsm_protect(dsm, "u", u, 8) && !fdsm_restore(dsm, 0));
+              printf("restored %ld", *u);
+            }"""
+        output = run(*self.command(1), c_program(self.folder, source))
+        with known_issue("swapped-buffers"):
+            self.assertIn("restored 1", output)
 
 
 class Fortran(ScriptTest):

@@ -51,6 +51,38 @@ class Neighbours(ScriptTest):
             """
         )
 
+    def test_nor_does_one_leave_a_later_protection_before_its_namesakes_are_back(self):
+        self.job(
+            """
+            halos = numpy.memmap("window", "i8", shape=(3, 3)); step = block.restore()
+            for slow, halo in enumerate(halos):
+                time.sleep(0.2 * (rank == slow))
+                block.protect(f"halo {slow}", halo[rank : rank + 1])
+                halo[rank - 1] = step + 1
+            block.barrier()
+            assert (halos == step + 1).all()
+            if step == 0:
+                block.checkpoint(1); die()
+            """,
+            ranks=3,
+        )
+
+    def test_a_put_from_a_rank_that_lacks_the_name(self):
+        output = self.job(
+            """
+            halo = numpy.memmap("window", "i8", shape=1); step = block.restore()
+            if rank == 1:
+                halo[0] = step + 1
+            block.barrier()
+            if rank == 0:
+                block.protect("halo", halo); print("halo has", halo[0])
+            if step == 0:
+                block.checkpoint(1); die()
+            """
+        )
+        with known_issue("put-precedes-protection"):
+            self.assertIn("halo has 2", output)
+
 
 class InAJob(ScriptTest):
     def test_other_calls_are_refused_before_they_do_anything(self):

@@ -246,8 +246,42 @@ class Variables(ScriptTest):
                 assert "another handle" in refusal(block.unprotect, "heat")
                 block.restore(); block.checkpoint(1)
             assert all(sea) and not any(ice)
-            other.close(); block.protect("heat", sea)
+            other.close(); block.protect("heat", ice)
             """
+        )
+
+    def test_a_new_handle_or_a_child_does_not_roll_a_live_variable_back(self):
+        self.job(
+            """
+            def save(step, array):
+                with fdsm.attach() as own:
+                    own.protect("u", array); own.checkpoint(step)
+            u = numpy.zeros(900); block.restore(); save(1, u)
+            for value in 1, 2, 0, 3:
+                u[:] = value; save(2, u)
+                assert all(u == value)
+            assert "moved and changed" in refusal(save, 2, u + 1)
+            block.protect("u", u)
+            for value in 4, 5:
+                u[:] = value
+                if os.fork() == 0:
+                    save(value, u); os._exit(0)
+                assert os.wait()[1] == 0
+            assert block.restore() == 5 and all(u == 5)
+            """,
+            ranks=1,
+        )
+
+    def test_one_that_begins_anew_in_each_handle_gets_the_saved_value(self):
+        self.job(
+            """
+            block.restore()
+            for step in 1, 2, 3:
+                with fdsm.attach() as own:
+                    own.protect("u", u := numpy.zeros(9)); u += 1; own.checkpoint(step)
+            assert all(u == 3)
+            """,
+            ranks=1,
         )
 
     def test_a_process_outside_a_job_may_use_two_handles(self):

@@ -359,6 +359,8 @@ class Block:
         """
         is_temporary = sys.getrefcount(data) <= REFERENCES_TO_TEMPORARY and getattr(data, "base", 0) is None
         array = as_array(data)
+        for module, source in self._open.protected.modules.new():
+            self._open.call(c.fdsm_note_code, text(module), source, len(source))
         self._open.call(c.fdsm_protect_as, text(name), array.ctypes.data, array.nbytes, text(form_of(array)))
         self._open.protected.add(name, array, is_temporary, self._open.callbacks)
 
@@ -375,7 +377,7 @@ class Block:
 
     def restore(self) -> int:
         """Puts the block back to the last checkpoint and returns its step. With none, takes one as step 0."""
-        self._open.protected.check()
+        self._open.protected.before_restore()
         with raising_theirs():
             return self._word(c.fdsm_restore)
 

@@ -86,6 +86,7 @@ _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
     "checkpoint_wait": (c_int, [c_void_p]),
     "before_checkpoint": (c_int, [c_void_p, Callback, c_void_p]),
     "restore": (c_int, [c_void_p, _WORD]),
+    "note_code": (c_int, [c_void_p, c_char_p, c_char_p, c_size_t]),
     "protect_as": (c_int, [c_void_p, c_char_p, c_void_p, c_size_t, c_char_p]),
     "protect": (c_int, [c_void_p, c_char_p, c_void_p, c_size_t]),
     "keep_stream": (c_int, [c_void_p, c_char_p, Callback, c_void_p]),

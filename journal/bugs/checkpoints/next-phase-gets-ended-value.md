@@ -10,5 +10,8 @@
   At first this also refused a particle array that is resized in each step, whenever as many came as left. An independent tester found that. So a name
   that has had another size, or a protection that no checkpoint saw, is refused only if it begins with the same first values again.
   Nor does a value count as changed if it was only put back, which had refused state that is packed anew for each checkpoint.
+  **The rest has no fix.** One program protects `u`, takes its last checkpoint, ends the protection and exits, and is then extended by `--resume`.
+  Another does the same, and its next run is a new member with the same first values. Their calls and bytes are alike in both runs. The first must get
+  the saved value, as the manual promises, and the second must not.
 - **Test:** `Names.test_a_phase_cannot_take_the_name_of_one_that_was_saved_at_its_end`.
 - **Cost:** Such a program needs a name for each phase.

@@ -45,7 +45,12 @@ PrivateState& PrivateState::of(const ClusterName& cluster) {
     if (found != nullptr && found->fork_depth_ == fork_depth()) return *found;
     std::unique_ptr<PrivateState> made{new PrivateState{cluster, first}};
     if (found != nullptr) made->past_ = found->past_;
-    if (made->past_.as_rank) made->stage_ = Stage::restored;
+    if (found != nullptr && found->past_.as_rank) {
+      made->stage_ = Stage::restored;
+      // Another thread may have been changing them at the fork.
+      if (const std::unique_lock lock{found->mutex_, std::try_to_lock})
+        made->variables_.inherit(found->variables_);
+    }
     if (newest.compare_exchange_strong(first, made.get())) return *made.release();
   }
 }
@@ -92,6 +97,16 @@ int PrivateState::release(Attachment& self, const std::string& name) {
   if (const auto own = variables_.check_own(name, self); !own) return arrays::report(own.error());
   if (stage_ == Stage::registering || stage_ == Stage::refused) return variables_.withdraw(name), FDSM_OK;
   return with_store(self, [&](RankStore& store) { return variables_.end(store, name); });
+}
+
+void PrivateState::note_vector(const std::string& name, const void* vector) {
+  const std::lock_guard lock{mutex_};
+  variables_.note_vector(name, vector);
+}
+
+void PrivateState::note_code(std::string_view name, std::span<const std::byte> text) {
+  const std::lock_guard lock{mutex_};
+  variables_.edition().note(name, text);
 }
 
 int PrivateState::put_files_back(Attachment& self, std::span<KeptFile> files) {
@@ -160,7 +175,7 @@ int PrivateState::pass(std::optional<std::uint64_t> step) {
 int PrivateState::before_checkpoint(bool& any) {
   const std::lock_guard lock{mutex_};
   if (stage_ == Stage::refused) return refuse_unrestored();
-  const auto sound = variables_.check_none_freed().and_then([&] { return variables_.check_none_renamed(); });
+  const auto sound = variables_.check_none_moved().and_then([&] { return variables_.check_none_renamed(); });
   if (!sound) return arrays::report(sound.error());
   if (stage_ == Stage::registering) stage_ = Stage::checkpointed;
   any = takes_any();
@@ -171,6 +186,7 @@ int PrivateState::await_keepers(Attachment& self) {
   const std::lock_guard lock{mutex_};
   const Caller::Whole whole{*self.link, self.timeout()};
   std::set<std::string> without_room = variables_.names();
+  if (!variables_.empty()) without_room.emplace(Edition::entry_name);
   for (const KeptFile& file : files_) without_room.emplace(file.wish().name);
   const auto ready = Reserve::open(self).and_then([&](Reserve reserve) -> Checked<void> {
     const auto store = RankStore::open(reserve, static_cast<std::uint32_t>(self.place->rank));
@@ -282,5 +298,23 @@ int fdsm_protect_as(fdsm_t* dsm, const char* name, void* pointer, size_t bytes, 
       return fail(Outcome::invalid, label + " lies in the block, which every checkpoint keeps already");
     return self.private_state.protect(
         self, name, {{static_cast<std::byte*>(pointer), bytes}, form != nullptr ? form : "", &self});
+  });
+}
+
+int fdsm_note_vector(fdsm_t* dsm, const char* name, const void* vector) {
+  return with_attachment(dsm, [&](Attachment& self) -> int {
+    if (name == nullptr || vector == nullptr) return given_null("fdsm_note_vector");
+    if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
+    return self.private_state.note_vector(name, vector), FDSM_OK;
+  });
+}
+
+int fdsm_note_code(fdsm_t* dsm, const char* module, const void* text, size_t bytes) {
+  return with_attachment(dsm, [&](Attachment& self) -> int {
+    if (module == nullptr || text == nullptr) return given_null("fdsm_note_code");
+    if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
+    self.private_state.note_code("/module/" + std::string{module},
+                                 {static_cast<const std::byte*>(text), bytes});
+    return FDSM_OK;
   });
 }

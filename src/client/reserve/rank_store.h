@@ -16,19 +16,29 @@ class RankStore {
     later,    ///< Perhaps that of another phase of the program.
     renewed,  ///< One of many: the name has had other sizes, or protections that no checkpoint saw.
   };
+  /// What has become of a variable's value since the last checkpoint. See namesakes.h.
+  enum class Return : std::uint8_t {
+    awaited,
+    restored,  ///< By fdsm_restore, or else where no other rank reaches it.
+    waits,     ///< It is back, and its rank waits for the others.
+    gone_on,
+  };
   /// The stored form. One with no name is free room, which holds zeros.
   struct Entry {
     static constexpr std::uint64_t stale = UINT64_MAX;
+    static constexpr int digest_bits = 20;
 
     std::array<char, FDSM_NAME_MAX + 1> name{};
     std::uint64_t at = 0;
     std::uint64_t bytes = 0;
     std::uint64_t checksum = 0;
     std::uint8_t has_value = 0;
-    // These three are of a variable's value, and zero if unknown.
-    Turn turn = Turn::first;
-    std::uint16_t build = 0;  ///< A digest of the program.
-    std::uint32_t form = 0;   ///< One of its type, shape and order.
+    // These five are of a variable's value, and zero if unknown.
+    Turn turn : 2;
+    Return returned : 6;
+    std::uint64_t edition : 8 = 0;
+    std::uint64_t form : digest_bits = 0;   ///< A digest of its type, shape and order.
+    std::uint64_t origin : digest_bits = 0;  ///< One of the values with which its protection began.
     std::uint64_t step = 0;   ///< At which it was put.
     /// The last step of the rank's own checkpoints since then, or `stale` once another's has been restored.
     std::uint64_t carried_to = 0;
@@ -54,7 +64,8 @@ class RankStore {
   [[nodiscard]] arrays::Checked<void> give_back_room(std::uint64_t wished);
   /// After make_room().
   [[nodiscard]] arrays::Checked<void> put(std::string_view name, const void* from, std::uint64_t step);
-  void describe(std::string_view name, Turn turn, std::uint16_t build, std::uint32_t form);
+  /// Likewise, to describe its value.
+  [[nodiscard]] Entry& entry(std::string_view name) { return entries_.at(index_of(name)); }
   [[nodiscard]] arrays::Checked<void> drop(std::string_view name);
   /// Drops the value and keeps the name, which then has no room.
   [[nodiscard]] arrays::Checked<void> retire(std::string_view name);

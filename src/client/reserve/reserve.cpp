@@ -342,6 +342,15 @@ Checked<std::uint64_t> Reserve::checksum(std::uint64_t at, std::uint64_t bytes) 
   return sum;
 }
 
+std::uint64_t Reserve::checksum_of(std::uint64_t at, std::span<const std::byte> bytes) {
+  std::uint64_t sum = 0;
+  for (std::uint64_t done = 0, part = 0; done < bytes.size(); done += part) {
+    part = std::min(bytes.size() - done, page_size - (at + done) % page_size);
+    sum += checksum_part(&bytes[done], part, done);
+  }
+  return sum;
+}
+
 Checked<std::uint64_t> Reserve::store(std::uint64_t at, std::span<const std::byte> from,
                                       std::uint64_t before) {
   struct Run {

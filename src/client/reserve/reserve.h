@@ -37,6 +37,8 @@ class Reserve {
   /// These return the bytes' checksum, which is zero for zeros.
   [[nodiscard]] arrays::Checked<std::uint64_t> load(std::uint64_t at, std::span<std::byte> to);
   [[nodiscard]] arrays::Checked<std::uint64_t> checksum(std::uint64_t at, std::uint64_t bytes);
+  /// The one that those bytes would have there.
+  [[nodiscard]] static std::uint64_t checksum_of(std::uint64_t at, std::span<const std::byte> bytes);
   /// Changes only the pages that differ. Refuses unless the bytes there have the checksum `before`.
   [[nodiscard]] arrays::Checked<std::uint64_t> store(std::uint64_t at, std::span<const std::byte> from,
                                                      std::uint64_t before);

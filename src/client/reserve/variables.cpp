@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "client/connection/process.h"
+#include "client/reserve/namesakes.h"
 
 namespace fdsm {
 namespace {
@@ -37,8 +38,13 @@ Checked<void> check_taken_at(std::uint64_t step, const RankStore& store, const s
 
 std::uint64_t digest_of(std::span<const std::byte> bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
-std::uint32_t digest_of_form(const std::string& form) {
-  return form.empty() ? 0 : static_cast<std::uint32_t>(XXH3_64bits(form.data(), form.size())) | 1;
+constexpr std::uint64_t digest_mask = (1U << RankStore::Entry::digest_bits) - 1;
+
+/// As an entry has it, and never zero.
+std::uint64_t shortened(std::uint64_t digest) { return digest % digest_mask + 1; }
+
+std::uint64_t digest_of_form(const std::string& form) {
+  return form.empty() ? 0 : shortened(XXH3_64bits(form.data(), form.size()));
 }
 
 Checked<void> refuse_size(const std::string& name, std::size_t bytes, std::size_t saved) {
@@ -68,8 +74,13 @@ Checked<void> Variables::check_own(const std::string& name, const Attachment& ha
                         "' is protected through another handle of this process; give each a name of its own");
 }
 
-Checked<void> Variables::check_none_freed() const {
+Checked<void> Variables::check_none_moved() const {
   for (const auto& [name, variable] : variables_) {
+    if (variable.vector_watch && variable.vector_watch->has_exchanged(variable.memory)) {
+      return arrays::refuse("the vector of variable '" + name +
+                            "' has other elements than were protected, as after a swap; protect it again "
+                            "whenever it is swapped or moved");
+    }
     if (!variable.watch->freed()) continue;
     return arrays::refuse(
         "the memory of variable '" + name +
@@ -99,7 +110,11 @@ Checked<void> Variables::check_phase(const std::string& name, const Variable& va
            last->second.digest != variable.first_digest &&
            (may_serve_phases || last->second.first_digest == variable.first_digest);
   };
-  if (!is_next_phase(finished_) && (has_gone_on_ || !is_next_phase(passed_over_))) return {};
+  // An earlier phase has been given the value of one that began like this.
+  const auto given = of_later_turns_.find(name);
+  const bool is_owner = given != of_later_turns_.end() && given->second.bytes == variable.memory.size() &&
+                        given->second.origin == shortened(variable.first_digest);
+  if (!is_next_phase(finished_) && (has_gone_on_ || !(is_owner || is_next_phase(passed_over_)))) return {};
   return arrays::refuse(
       "variable '" + name +
       "' is protected anew with other values, and a restart could not tell whose "
@@ -109,38 +124,68 @@ Checked<void> Variables::check_phase(const std::string& name, const Variable& va
 
 void Variables::add_early(const std::string& name, const Given& given) {
   early_names_.insert(name);
-  variables_.emplace(name, given);
+  variables_.emplace(name, History{given});
 }
 
-void Variables::note_missing(const RankStore& store, const std::string& name) {
+Checked<void> Variables::note_missing(const RankStore& store, const std::string& name, std::size_t bytes) {
   say("the checkpoint of step " + std::to_string(restored_step_) + " lacks variable '" + name,
       "' of rank " + std::to_string(store.rank()), ", so it keeps its first values");
+  const auto edition = edition_.number(store);
+  ARRAYS_TRY(edition);
   for (const RankStore::Entry& entry : store.entries()) {
     const std::string other = entry.name.data();
-    if (entry.build != 0 && build_ != 0 && entry.build != build_ && !has(other) &&
-        !ended_names_.contains(other))
-      unclaimed_.emplace(other, name);
+    if (entry.has_value == 0 || entry.bytes != bytes || !arrays::check_name(other)) continue;
+    const bool is_known = has(other) || ended_names_.contains(other) || first_sizes_.contains(other);
+    if (!is_known && *edition != std::uint64_t{entry.edition}) unclaimed_.emplace(other, name);
   }
+  return {};
+}
+
+Checked<bool> Variables::take_up(const std::string& name, const Given& given) {
+  if (!left_.contains(name)) return false;
+  History left = left_.at(name);
+  const auto& copy = left.last_copy;
+  const bool is_fresh = !left.outlives_handles && digest_of(given.memory) == left.first_digest;
+  // Another process of the rank may have saved a later value than that copy.
+  if (is_fresh || (copy && copy->checksum == Reserve::checksum_of(copy->at, given.memory))) return false;
+  if (given.memory.data() != left.memory.data() && !copy) return false;
+  if (given.memory.data() != left.memory.data()) {
+    return arrays::refuse("variable '" + name +
+                          "' has moved and changed since its handle was detached; to keep these values, end "
+                          "its protection first, and to have the checkpoint's, call fdsm_restore");
+  }
+  if (given.memory.size() != left.memory.size() || given.form != left.form) return false;
+  left.handle = given.handle;
+  left.outlives_handles = true;
+  variables_.emplace(name, left);
+  return true;
 }
 
 Checked<void> Variables::add_late(RankStore& store, std::uint64_t step, const std::string& name,
                                   const Given& given) {
-  Variable variable{given};
+  if (const auto known = take_up(name, given); known != false) return known.map([](bool) {});
+  Variable variable{History{given}};
   variable.first_digest = digest_of(given.memory);
   variable.follows_another = ended_names_.contains(name);
   ARRAYS_TRY(check_phase(name, variable));
   if (passed_over_.contains(name)) ARRAYS_TRY(drop(store, name));
   ARRAYS_TRY(put_back(store, step, {{name, variable}}));
   if (store.value_of(name) == nullptr && !variable.follows_another && restored_step_ != 0)
-    note_missing(store, name);
+    ARRAYS_TRY(note_missing(store, name, given.memory.size()));
   const RankStore::Entry* saved = store.value_of(name);
-  if (saved != nullptr) variable.digest_put_back = digest_of(given.memory);
+  if (saved != nullptr) {
+    variable.digest_put_back = digest_of(given.memory);
+    variable.last_copy = *saved;
+  }
   if (first_sizes_.try_emplace(name, given.memory.size()).first->second != given.memory.size() ||
       (saved != nullptr && saved->turn == Turn::renewed))
     renewed_names_.insert(name);
+  if (saved != nullptr && saved->turn != Turn::first && saved->origin != shortened(variable.digest_put_back))
+    of_later_turns_.emplace(name, *saved);
   unclaimed_.erase(name);
   variables_.emplace(name, std::move(variable));
-  return {};
+  if (saved == nullptr || !awaits_namesakes_ || !others_may_reach(given.memory)) return {};
+  return await_namesakes(store, name).map([&](bool all_came) { awaits_namesakes_ = all_came; });
 }
 
 Checked<void> Variables::move(const std::string& name, const Given& given) {
@@ -156,7 +201,16 @@ Checked<void> Variables::move(const std::string& name, const Given& given) {
   }
   known.memory = given.memory;
   known.watch = std::make_shared<FreeWatch>(given.memory);
+  known.vector_watch.reset();
   return {};
+}
+
+void Variables::note_vector(const std::string& name, const void* vector) {
+  for (auto& [other, variable] : variables_) {
+    if (other == name) variable.vector = vector;
+    if (variable.vector == vector)
+      variable.vector_watch = other == name ? std::make_shared<VectorWatch>(vector) : nullptr;
+  }
 }
 
 void Variables::withdraw(const std::string& name) {
@@ -169,6 +223,7 @@ void Variables::withdraw(const std::string& name) {
 Checked<void> Variables::end(RankStore& store, const std::string& name) {
   ended_names_.insert(name);
   unclaimed_.erase(name);
+  left_.erase(name);
   const auto ended = variables_.extract(name);
   const RankStore::Entry* saved = store.value_of(name);
   finished_.erase(name);
@@ -192,7 +247,15 @@ Checked<void> Variables::drop(RankStore& store, const std::string& name) const {
 }
 
 void Variables::forget(const Attachment& handle) {
+  for (const auto& [name, variable] : variables_) {
+    if (variable.handle == &handle) left_[name] = static_cast<const History&>(variable);
+  }
   std::erase_if(variables_, [&](const auto& named) { return named.second.handle == &handle; });
+}
+
+void Variables::inherit(const Variables& parents) {
+  left_ = parents.left_;
+  for (const auto& [name, variable] : parents.variables_) left_[name] = static_cast<const History&>(variable);
 }
 
 Checked<void> Variables::make_room(RankStore& store, const Named& variables) {
@@ -223,33 +286,44 @@ Checked<void> Variables::take(RankStore& store, std::uint64_t step) {
     if (!has(value->first)) ARRAYS_TRY(drop(store, value->first));
   }
   if (empty()) return {};
-  ARRAYS_TRY(check_none_freed());
+  ARRAYS_TRY(check_none_moved());
   ARRAYS_TRY(make_room(store, variables_));
+  const auto edition = edition_.take(store, step);
+  ARRAYS_TRY(edition);
   // First, since a write or an atomic waits until all earlier stores are saved.
   ARRAYS_TRY(store.write_table().and_then([&] { return store.reserve().fix_rank_count(); }));
-  for (const auto& [name, variable] : variables_) {
+  for (auto& [name, variable] : variables_) {
     const RankStore::Entry* saved = store.value_of(name);
     Turn turn = renewed_names_.contains(name) ? Turn::renewed : saved != nullptr ? saved->turn : Turn::first;
     if (turn == Turn::first && variable.follows_another &&
         digest_of(variable.memory) != variable.first_digest)
       turn = Turn::later;
+    const std::uint64_t origin = saved != nullptr ? saved->origin : shortened(variable.first_digest);
     ARRAYS_TRY(store.put(name, variable.memory.data(), step));
-    store.describe(name, turn, build_, digest_of_form(variable.form));
+    RankStore::Entry& entry = store.entry(name);
+    entry.turn = turn;
+    entry.edition = *edition;
+    entry.form = digest_of_form(variable.form) & digest_mask;
+    entry.origin = origin & digest_mask;
+    variable.last_copy = entry;
   }
   return {};
 }
 
 void Variables::note_restore(std::uint64_t step, std::uint64_t program_digest) {
-  build_ = static_cast<std::uint16_t>(program_digest);
+  if (program_digest != 0) edition_.note("/job", std::as_bytes(std::span{&program_digest, 1}));
   restored_step_ = step;
   has_gone_on_ = false;
+  awaits_namesakes_ = true;
+  left_.clear();
   passed_over_.clear();
+  of_later_turns_.clear();
   finished_.clear();
   std::erase_if(first_values_, [&](const auto& first) { return !has(first.first); });
 }
 
 Checked<void> Variables::put_all_back(RankStore& store) {
-  ARRAYS_TRY(check_none_freed());
+  ARRAYS_TRY(check_none_moved());
   ARRAYS_TRY(store.reserve().check_rank_count());
   std::erase_if(first_values_, [&](const auto& first) { return store.value_of(first.first) != nullptr; });
   for (const auto& [name, first] : first_values_) {
@@ -261,6 +335,10 @@ Checked<void> Variables::put_all_back(RankStore& store) {
     if (variable.first_digest == 0) variable.first_digest = digest_of(variable.memory);
   }
   ARRAYS_TRY(put_back(store, restored_step_, variables_));
+  for (auto& [name, variable] : variables_) {
+    const RankStore::Entry* saved = store.value_of(name);
+    variable.last_copy = saved != nullptr ? std::optional{*saved} : std::nullopt;
+  }
   for (const auto& [name, first] : first_values_)
     std::ranges::copy(first, variables_.at(name).memory.begin());
   return {};
@@ -278,6 +356,7 @@ Checked<void> Variables::put_back(RankStore& store, std::uint64_t step, const Na
   for (const auto& [name, variable] : variables) {
     const RankStore::Entry* saved = store.value_of(name);
     if (saved != nullptr) ARRAYS_TRY(store.get(*saved, variable.memory.data()));
+    store.entry(name).returned = RankStore::Return::restored;
     if (saved == nullptr) first_values_.try_emplace(name, variable.memory.begin(), variable.memory.end());
   }
   return {};

@@ -7,8 +7,8 @@
 #include <memory>
 #include <set>
 
-#include "client/reserve/freed_memory.h"
-#include "client/reserve/rank_store.h"
+#include "client/reserve/edition.h"
+#include "client/reserve/vector_watch.h"
 
 namespace fdsm {
 
@@ -27,7 +27,7 @@ class Variables {
   [[nodiscard]] std::uint64_t digest() const;
   /// Refuses a name that another handle protects.
   [[nodiscard]] arrays::Checked<void> check_own(const std::string& name, const Attachment& handle) const;
-  [[nodiscard]] arrays::Checked<void> check_none_freed() const;
+  [[nodiscard]] arrays::Checked<void> check_none_moved() const;
   /// For when the program has had a step in which to claim another build's values.
   [[nodiscard]] arrays::Checked<void> check_none_renamed() const;
 
@@ -37,11 +37,16 @@ class Variables {
   [[nodiscard]] arrays::Checked<void> add_late(RankStore& store, std::uint64_t step, const std::string& name,
                                                const Given& given);
   [[nodiscard]] arrays::Checked<void> move(const std::string& name, const Given& given);
+  /// Its memory is that of this std::vector.
+  void note_vector(const std::string& name, const void* vector);
+  [[nodiscard]] Edition& edition() { return edition_; }
   /// Ends a protection while the block must not be touched.
   void withdraw(const std::string& name);
   [[nodiscard]] arrays::Checked<void> end(RankStore& store, const std::string& name);
   /// Checkpoints carry their values on.
   void forget(const Attachment& handle);
+  /// For a child of fork, which has its parent's values and not its protections.
+  void inherit(const Variables& parents);
 
   void note_step(std::uint64_t step) { has_gone_on_ = has_gone_on_ || step != restored_step_; }
   [[nodiscard]] arrays::Checked<void> take(RankStore& store, std::uint64_t step);
@@ -53,13 +58,21 @@ class Variables {
   [[nodiscard]] arrays::Checked<void> put_all_back(RankStore& store);
 
  private:
-  struct Variable : Given {
-    explicit Variable(const Given& given) : Given(given), watch(std::make_shared<FreeWatch>(memory)) {}
-
-    std::shared_ptr<FreeWatch> watch;
+  /// What outlasts its handle.
+  struct History : Given {
     std::uint64_t first_digest = 0;  ///< Of its bytes before anything was put back.
     std::uint64_t digest_put_back = 0;
-    bool follows_another = false;  ///< Under the same name.
+    bool follows_another = false;               ///< Under the same name.
+    bool outlives_handles = false;              ///< The program has been seen to work on it between two.
+    std::optional<RankStore::Entry> last_copy;  ///< That this process has made or put back.
+  };
+  struct Variable : History {
+    explicit Variable(const History& history)
+        : History(history), watch(std::make_shared<FreeWatch>(memory)) {}
+
+    std::shared_ptr<FreeWatch> watch;
+    const void* vector = nullptr;
+    std::shared_ptr<VectorWatch> vector_watch;
   };
   using Named = std::map<std::string, Variable>;
   /// A value that the last checkpoint has as it was when its protection ended. The next protection of that
@@ -72,14 +85,19 @@ class Variables {
 
   [[nodiscard]] static arrays::Checked<void> make_room(RankStore& store, const Named& variables);
   [[nodiscard]] arrays::Checked<void> put_back(RankStore& store, std::uint64_t step, const Named& variables);
+  /// True if it is one that the program has gone on with since its handle was detached.
+  [[nodiscard]] arrays::Checked<bool> take_up(const std::string& name, const Given& given);
   [[nodiscard]] arrays::Checked<void> check_phase(const std::string& name, const Variable& variable) const;
-  void note_missing(const RankStore& store, const std::string& name);
+  [[nodiscard]] arrays::Checked<void> note_missing(const RankStore& store, const std::string& name,
+                                                   std::size_t bytes);
   [[nodiscard]] arrays::Checked<void> drop(RankStore& store, const std::string& name) const;
 
   Named variables_;
-  std::uint16_t build_ = 0;
+  std::map<std::string, History> left_;  ///< By handles that have gone since the restore.
+  Edition edition_;
   std::uint64_t restored_step_ = 0;
-  bool has_gone_on_ = false;  ///< To another step than that.
+  bool has_gone_on_ = false;      ///< To another step than that.
+  bool awaits_namesakes_ = true;  ///< Until it has once done so in vain.
   /// Protected before the restore. The next attempt's will need them, even if their protection has ended.
   std::set<std::string> early_names_;
   /// Whose protection has been ended, so that it is no news if they have no value.
@@ -90,6 +108,8 @@ class Variables {
   std::map<std::string, std::vector<std::byte>> first_values_;
   /// Put back and ended with no step, though a later phase may have saved them.
   std::map<std::string, Ended> passed_over_;
+  /// Put back with no step since, and saved by a protection that followed another under the same name.
+  std::map<std::string, RankStore::Entry> of_later_turns_;
   /// Saved at their phases' last steps. A restart that skips such a phase would give the value to the next.
   std::map<std::string, Ended> finished_;
   /// Another build's names that this one has not used, each with a name that the checkpoint lacked.

@@ -1,0 +1,18 @@
+# Checkpoints saved the wrong one of two swapped buffers
+
+- **Found by:** the developers.
+- **How it showed:** After `u, v = v, u` or `std::swap(u, v)` with no new protection, a restart from an odd step went on from the other time level,
+  with status 0.
+- **Cause:** The library has only the address, and a swap frees nothing.
+- **Fix:** The bindings that can see the variable now refuse the checkpoint. C++ tells the library where the vector lies. Python notes which
+  variables, attributes and items hold the array, and refuses once none of them does and one has a like array. Its first version refused a loop
+  variable that went over all fields, so a holder that has served two names no longer counts, and holders are noted again at the first restore.
+  Following the variable was rejected: a stale holder would then save other bytes in silence. **No fix is possible in C**, nor in Fortran, whose
+  binding gets a copy of the descriptor. Take a program that swaps two pointers, and one that uses `levels[step % 2]`. Both protect both buffers, and
+  up to a failure they make the same calls with the same bytes at the same addresses. After a restart from an odd step the first needs its buffers
+  exchanged, and the second must not have that. The second follows the manual, so it cannot be refused either. Looking for the pointer in static data
+  does not part them, since the second may keep one too.
+- **Test:** `Python.test_buffers_that_are_swapped_must_be_protected_again`, `private_state.moved`.
+  `Cxx.test_pointers_that_are_swapped_behind_the_librarys_back` marks the rest as a known issue.
+- **Cost:** In Python each checkpoint and each first protection looks through the variables of the calling functions. A program that swaps without
+  telling fdsm, and swaps back after a restore, is refused too.

@@ -1,0 +1,12 @@
+# A protection after the restore undid a neighbour's put
+
+- **Found by:** the developers.
+- **How it showed:** A model protected its MPI window after `fdsm_restore`. After a restart a quick rank put its edge, and a slow one then put its
+  saved halo back over that.
+- **Cause:** The call is not collective, so nothing held the quick rank.
+- **Fix:** A rank that has put such a value back marks its table, and stays until every rank with a value of that name and step has done so. A meeting
+  was rejected: ranks may protect a name at different steps, or in turn. For those the wait ends after 10 s, once for each restore, with a notice. So
+  that other programs never pay that, it is made only for shared memory and in programs that call for windows or coarrays. A rank that lacks the name
+  does not wait.
+- **Test:** `Neighbours.test_nor_does_one_leave_a_later_protection_before_its_namesakes_are_back`, `OneSided.test_one_that_is_protected_after_it`.
+- **Cost:** A few milliseconds for each such variable at a restart.

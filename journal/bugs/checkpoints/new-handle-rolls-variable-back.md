@@ -1,0 +1,10 @@
+# A new handle put the last checkpoint's value over a live variable
+
+- **Found by:** an independent tester of the clients.
+- **How it showed:** A routine attached, protected, took a checkpoint and detached at each call. From its second call on the variable lost the steps
+  between: 55 for 5050, with no fault. A forked child that took the checkpoints did the same.
+- **Cause:** A rank's restore outlasts its handles, and each protection after it put back whatever the table had.
+- **Fix:** A variable's history outlasts its handle until the next restore, and goes to a child. Bytes that are its first values, or those of its last
+  copy, get the saved value as before. Other bytes at the same address are the live variable. At another address they are refused.
+- **Test:** `Variables.test_a_new_handle_or_a_child_does_not_roll_a_live_variable_back`.
+- **Cost:** Two digests of the variable in such a call.
