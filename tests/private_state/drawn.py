@@ -66,6 +66,7 @@ def perhaps_die():
 
 def protect(name, array):
     variables[name] = array
+    ever_protected.append(array)  # So that the use of an old address is no crash.
     block.protect(name, array)
 
 
@@ -140,7 +141,7 @@ def save(tick):
 
 
 word = block.map().view("i8").reshape(-1, 512)[rank]
-variables, clock = {}, numpy.zeros(1, "i8")
+variables, ever_protected, clock = {}, [], numpy.zeros(1, "i8")
 halos[rank] = 0
 block.protect("clock", clock)
 block.protect("halos", halos[rank])

@@ -1,41 +1,57 @@
 """Runs drawn.py. SEEDS=100..200 gives other seeds."""
 
 import os
+import shutil
 import sys
+import tomllib
 import unittest
 from pathlib import Path
+from unittest import mock
 
 from scripts import ScriptTest
-from user import attempt, cluster, run, socket_of
+from user import BUILD, attempt, cluster, run, socket_of
 
 PROGRAM = sys.executable, Path(__file__).resolve().with_name("drawn.py")
 FIRST, LAST = map(int, os.environ.get("SEEDS", "1..2").split(".."))
 TICKS = 20
 
 
-class Drawn(ScriptTest):
-    def each_seed(self, play):
-        for seed in range(FIRST, LAST + 1):
-            with self.subTest(seed=seed):
-                (self.folder / "shared").write_bytes(bytes(8192))
-                play(seed)
+class Plays(ScriptTest):
+    def play(self, scenario, seed):
+        (self.folder / "shared").write_bytes(bytes(8192))
+        getattr(self, scenario)(seed)
 
     def in_a_job(self, seed):
         lending = "--no-lending" if seed % 4 == 2 else "--lending"
         run(*self.command(2 + seed % 3, "--fresh", lending), *PROGRAM, seed, TICKS, cwd=self.folder)
 
     def alone(self, seed):
-        with cluster(self.folder / str(seed), 5) as folder:
+        shutil.rmtree(self.folder / "alone", ignore_errors=True)
+        with cluster(self.folder / "alone", 5) as folder:
             environment, status = os.environ | {"FDSM_SOCKET": str(socket_of(folder))}, -9
             while status == -9:
                 status, output = attempt(*PROGRAM, seed, TICKS, env=environment, cwd=self.folder)
             self.assertEqual(status, 0, output)
 
-    def test_in_a_job(self):
-        self.each_seed(self.in_a_job)
 
-    def test_alone(self):
-        self.each_seed(self.alone)
+class Drawn(Plays):
+    def test_seeds(self):
+        for seed in range(FIRST, LAST + 1):
+            for scenario in "in_a_job", "alone":
+                with self.subTest(scenario, seed=seed):
+                    self.play(scenario, seed)
+
+
+class Planted(Plays):
+    def test_some_seed_catches_each_bug(self):
+        bugs = tomllib.loads((Path(__file__).parent / "planted" / "bugs.toml").read_text())
+        for name, bug in bugs.items():
+            planted = {"FDSM_LIBRARY": str(BUILD / "lib/libfdsm-planted.so"), "FDSM_PLANTED": name}
+            with self.subTest(name), mock.patch.dict(os.environ, planted):
+                with self.assertRaisesRegex(AssertionError, r'drawn.py", line \d+, in (restore|work|save)'):
+                    for seed in range(1, 30):
+                        self.play(bug["scenario"], seed)
+                print(name, "was caught by seed", seed)
 
 
 if __name__ == "__main__":

@@ -47,8 +47,8 @@ class Bug:
     simulate: list[str]
 
 
-def read_bugs() -> dict[str, Bug]:
-    table = tomllib.loads("\n".join(file.read_text() for file in sorted(HERE.glob("bugs/*.toml"))))
+def read_bugs(lists: Path) -> dict[str, Bug]:
+    table = tomllib.loads("\n".join(file.read_text() for file in sorted(lists.glob("*.toml"))))
     return {
         name: Bug(bug["rule"], [Edit(*edit) for edit in bug["edits"]], bug.get("scenario"),
                   bug.get("simulate", "").split())
@@ -97,11 +97,12 @@ def catch(name: str, bug: Bug, programs: Path) -> str | None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--lists", type=Path, default=HERE / "bugs", help="the folder that lists the bugs")
     parser.add_argument("action", choices=["names", "files", "plant", "catch"])
     parser.add_argument("folder", nargs="?", type=Path, help="for the copies, or of the built programs")
     parser.add_argument("bug", nargs="?")
     arguments = parser.parse_args()
-    bugs = read_bugs()
+    bugs = read_bugs(arguments.lists)
     if arguments.action == "names":
         print(*bugs, sep=";", end="")
     elif arguments.action == "files":

@@ -1,0 +1,18 @@
+# The library again, with patched copies of a few of its files.
+find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+set(mutants ${Python3_EXECUTABLE} ${PROJECT_SOURCE_DIR}/tests/protocol/mutants/mutants.py --lists ${CMAKE_CURRENT_SOURCE_DIR})
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS bugs.toml)
+execute_process(COMMAND ${mutants} files OUTPUT_VARIABLE files COMMAND_ERROR_IS_FATAL ANY)
+list(TRANSFORM files PREPEND ${PROJECT_SOURCE_DIR}/src/ OUTPUT_VARIABLE originals)
+list(TRANSFORM files PREPEND ${CMAKE_CURRENT_BINARY_DIR}/ OUTPUT_VARIABLE copies)
+add_custom_command(OUTPUT ${copies} COMMAND ${mutants} plant ${CMAKE_CURRENT_BINARY_DIR} DEPENDS bugs.toml ${originals})
+
+list(TRANSFORM files REPLACE "^client" "")
+list(JOIN files | replaced)
+add_library(fdsm-planted SHARED ${copies} "$<FILTER:$<TARGET_OBJECTS:fdsm>,EXCLUDE,${replaced}>")
+foreach(property LINK_LIBRARIES LINK_OPTIONS INCLUDE_DIRECTORIES)
+  get_target_property(value fdsm ${property})
+  set_target_properties(fdsm-planted PROPERTIES ${property} "${value}")
+endforeach()
+target_include_directories(fdsm-planted PRIVATE ${PROJECT_SOURCE_DIR}/tests/protocol/mutants)
+set_target_properties(fdsm-planted PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
