@@ -37,9 +37,9 @@ class RankStore {
     Turn turn : 2;
     Return returned : 6;
     std::uint64_t edition : 8 = 0;
-    std::uint64_t form : digest_bits = 0;   ///< A digest of its type, shape and order.
+    std::uint64_t form : digest_bits = 0;    ///< A digest of its type, shape and order.
     std::uint64_t origin : digest_bits = 0;  ///< One of the values with which its protection began.
-    std::uint64_t step = 0;   ///< At which it was put.
+    std::uint64_t step = 0;                  ///< At which it was put.
     /// The last step of the rank's own checkpoints since then, or `stale` once another's has been restored.
     std::uint64_t carried_to = 0;
   };
