@@ -1,4 +1,4 @@
-"""Small models give the bits of their unprotected builds, through kills and clean stops. ROUNDS=9 has more."""
+"""Small models give the bits of their unprotected builds, through kills and clean stops. See ROUNDS."""
 
 import os
 import random

@@ -114,6 +114,6 @@ class Protected:
             alike = any((new.dtype, new.size) == (array.dtype, array.size) for new in held)
             if alike and _place_of(array) not in map(_place_of, held):
                 raise Invalid(
-                    f"the variable that is protected as '{name}' now has another array, as after u, v = v, u; "
+                    f"the variable that is protected as '{name}' has another array, as after u, v = v, u; "
                     "protect the new array under that name before each step or checkpoint"
                 )
