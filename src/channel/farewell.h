@@ -37,10 +37,10 @@ struct Farewell {
   std::atomic<bool> dismissed;   ///< It has seen that the signal which ends it came from its own rank.
   std::atomic<int> last_signal;  ///< It has raised that with the default action, perhaps to pass it on.
   struct Sender {
-    std::atomic<int> pid;  ///< Zero if it still ran.
+    std::atomic<int> pid;  ///< Zero if it is not known.
     std::atomic<Time> time;
   };
-  Sender sender;  ///< Of that signal, if it came from outside or from a process that has gone.
+  Sender sender;  ///< Of that signal, if that is another process.
   struct Victim {
     int pid;  ///< Negated for a group.
     std::int16_t signal;

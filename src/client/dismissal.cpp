@@ -63,9 +63,8 @@ void on_ending_signal(int signal, siginfo_t* info, void* /*context*/) {
   Farewell* const farewell = own_farewell();
   const pid_t sender = info->si_code == SI_USER ? info->si_pid : 0;
   if (farewell != nullptr && info->si_pid != ::getpid()) {
-    const pid_t group = ::getpgid(sender);
-    farewell->dismissed = sender != 0 && (sender == ::getppid() || group == ::getpgrp());
-    farewell->sender.pid = group < 0 ? sender : 0;
+    farewell->dismissed = sender != 0 && (sender == ::getppid() || ::getpgid(sender) == ::getpgrp());
+    farewell->sender.pid = sender;
     farewell->sender.time = boot_time();
   }
   std::ignore = std::signal(signal, SIG_DFL);

@@ -18,9 +18,9 @@ if __name__ == "__main__":
     print("sum", int(fdsm.attach().array("cells", 8).sum()))
 """
 # The sender of a signal has gone by the time that this `child` can look.
-STOPPED = """if (child := os.fork()) == 0: cells[3] = 1; die(signal.SIGSTOP); time.sleep(600)
+STOPPED = """if (child := os.fork()) == 0: os.setsid(); cells[3] = 1; die(signal.SIGSTOP); time.sleep(600)
 os.waitpid(child, os.WUNTRACED)"""
-GOES_ON = "os.kill(child, signal.SIGCONT); os.wait()"
+GOES_ON = "os.kill(child, signal.SIGCONT); os.waitpid(child, 0)"
 
 
 class Workers(Wrapped):
@@ -147,7 +147,9 @@ class Workers(Wrapped):
 
     def test_a_parent_may_end_them_with_a_command(self):
         strike = "import subprocess as s\n"
-        strike += "for run in os.system, lambda c: s.run(c.split()), lambda c: s.run(c, shell=True):\n"
+        strike += "spawn = lambda c: os.waitid(os.P_PID, os.posix_spawnp('kill', c.split(), {}), "
+        strike += "os.WEXITED | os.WNOWAIT)\n"
+        strike += "for run in os.system, spawn, lambda c: s.run(c.split()), lambda c: s.run(c, shell=True):\n"
         strike += "  for command in 'kill', '/bin/kill':\n"
         strike += f"    exec({STOPPED!r}); run('%s %d' % (command, child)); {GOES_ON}"
         self.assert_ends(self.job('exec "$@"', strike, ranks=1), 0, "0 restarts")
