@@ -17,14 +17,14 @@ class CopyOfView(np.ndarray):  # type: ignore[type-arg]
 
     def __setitem__(self, index: Any, value: Any) -> None:
         _refuse_store(self)
-        super().__setitem__(index, value)
+        np.asarray(self)[index] = value
 
-    def __array_ufunc__(self, function: Any, method: Any, *inputs: Any, **options: Any) -> Any:
-        targets = inputs[:1] if method == "at" else options.get("out", ())
+    def __array_ufunc__(self, ufunc: Any, method: Any, *inputs: Any, **kwargs: Any) -> Any:
+        targets = inputs[:1] if method == "at" else kwargs.get("out", ())
         for target in targets:
             _refuse_store(target)
-        options = {name: _plain(value) for name, value in options.items()}
-        return getattr(function, method)(*_plain(inputs), **options)
+        kwargs = {name: _plain(value) for name, value in kwargs.items()}
+        return getattr(ufunc, method)(*_plain(inputs), **kwargs)
 
 
 def _plain(value: Any) -> Any:
