@@ -7,6 +7,7 @@
 #include "client/guard/vouching.h"
 #include "client/open_call.h"
 #include "client/output/flushing.h"
+#include "client/output/writer_guard.h"
 #include "job/participant.h"
 #include "job/refused_inputs.h"
 
@@ -80,6 +81,8 @@ int see_out(Attachment& self, OpenCall& call, Answer answer) {
 
 int prepare(Attachment& self, OpenCall& call, Occasion occasion = Occasion::call) {
   if (self.link->inherited()) return FDSM_OK;  // It is refused next.
+  if (const Result<> guarded = writer_guard::begin_for_formats(*self.link); !guarded)
+    return fail(Outcome::invalid, guarded.error().message);
   const int code = prepare_checkpoint(self.place->in_job ? static_cast<std::size_t>(self.place->ranks) : 1,
                                       occasion != Occasion::call);
   return code != FDSM_OK ? code : self.private_state.before_checkpoint(call.has_private_state);
@@ -143,6 +146,8 @@ int checkpoint(fdsm_t* dsm, Purpose::Kind kind, std::uint64_t step, Occasion occ
 
 int prepare_restore(Attachment& self, OpenCall& call) {
   if (self.link->inherited()) return FDSM_OK;  // It is refused next.
+  if (const Result<> guarded = writer_guard::begin_for_formats(*self.link); !guarded)
+    return fail(Outcome::invalid, guarded.error().message);
   flushing::watch_runtimes();
   call.has_private_state = !self.private_state.empty();
   return self.private_state.before_restore(self);

@@ -135,6 +135,31 @@ class Buffers(ModelTest):
             }"""), status=3)
         self.assertIn("log lacks output", output)
 
+    def test_no_call_hides_a_failed_write(self):
+        self.job(self.build("model.c", """
+            #include <sys/sendfile.h>
+            #include <sys/uio.h>
+            int main(void) {
+              fdsm_t* dsm;
+              FILE* const log = fopen("log", "w");
+              const struct iovec parts[] = {{"1", 1}, {"2", 1}};
+              CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_keep_file(dsm, "log"));
+              for (int way = 0; way < 7; way++) {
+                CHECK(!fdsm_restore(dsm, NULL) && !fdsm_checkpoint(dsm, 1));
+                fill_disk(1), setrlimit(RLIMIT_FSIZE, &(struct rlimit){1, RLIM_INFINITY});
+                if (way == 0) CHECK(dprintf(fileno(log), "%d%.0f", 1, 2.0) < 0);
+                if (way == 1) CHECK(write(fileno(log), "12", 2) == 1);
+                if (way == 2) CHECK(writev(fileno(log), parts, 2) == 1);
+                while (way == 3 && sendfile(fileno(log), open("model.c", O_RDONLY), NULL, 1) == 1) {}
+                if (way == 4) fputs("12", log), fflush(log), clearerr(log);
+                if (way == 5) fputs("12", log), rewind(log);
+                if (way == 6) fputs("12", log), CHECK(freopen("log", "a", log));
+                fill_disk(0), CHECK(fdsm_checkpoint(dsm, 2) == FDSM_INVALID);
+              }
+              return fdsm_restore(dsm, NULL) || dprintf(fileno(log), "%s %.1f", "fine", 0.5) != 8;
+            }"""))
+        self.assertEqual(self.text(), "fine 0.5")
+
     def test_a_compressor_that_has_no_flush_begins_a_new_stream_if_its_format_allows(self):
         self.job(python("""
             import bz2, lzma

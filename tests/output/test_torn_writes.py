@@ -3,7 +3,7 @@
 import sys
 import unittest
 
-from models import ModelTest, python
+from models import ModelTest, flags_of, python
 from user import run
 
 # With $TEAR, the process dies before the nth change of a file in out/. It lists the syncs in any case.
@@ -32,6 +32,9 @@ SHIM = r"""
     }
     ssize_t pwrite(int file, const void* data, size_t bytes, off_t at) {
       return change(SYS_pwrite64, file, (long)data, bytes, at);
+    }
+    ssize_t pwritev(int file, const void* list, int count, off_t at) {
+      return change(SYS_pwritev, file, (long)list, count, at);
     }
     int fdatasync(int file) {
       if (name_of(file)) dprintf(2, "synced %s\n", name_of(file));
@@ -90,6 +93,33 @@ class TornWrites(ModelTest):
             def check():
                 assert numpy.array_equal(netCDF4.Dataset("out/x")["x"][:], range(99999))
             """)
+
+    def test_an_hdf5_file_that_mpi_ranks_share(self):
+        model = self.build("model.c", """
+            #include <hdf5.h>
+            int main(void) {
+              fdsm_t* dsm;
+              uint64_t step;
+              CHECK(!MPI_Init(NULL, NULL) && !fdsm_attach(NULL, &dsm) && !fdsm_restore(dsm, &step));
+              const int attempt = atoi(getenv("FDSM_ATTEMPT"));
+              const hid_t how = H5Pcreate(H5P_FILE_ACCESS), row = H5Screate_simple(1, &(hsize_t){9999}, NULL);
+              H5Pset_fapl_mpio(how, MPI_COMM_WORLD, MPI_INFO_NULL);
+              H5Pset_coll_metadata_write(how, attempt == 2);
+              const hid_t file = step ? H5Fopen("out/x", H5F_ACC_RDWR, how) : H5Fcreate("out/x", 0, 0, how);
+              for (int n = 40 * step, cells[9999] = {0}; n < 160; n++) {
+                char name[9];
+                sprintf(name, "%d", n * 7 % 80), cells[9] = n;
+                if (n == 40 && attempt < 3) setenv("TEAR", attempt == 1 ? "55" : "42", 1);
+                const hid_t set = n < 80 ? H5Dcreate2(file, name, H5T_NATIVE_INT, row, 0, 0, 0)
+                                         : H5Dopen2(file, name, 0);
+                if (n < 80) CHECK(!H5Dwrite(set, H5T_NATIVE_INT, 0, 0, 0, cells));
+                CHECK(!H5Dread(set, H5T_NATIVE_INT, 0, 0, 0, cells) && cells[9] == n % 80 && !H5Dclose(set));
+                if (n == 39 || n == 79) CHECK(!fdsm_checkpoint(dsm, ++step));
+              }
+              return H5Fclose(file) || fdsm_detach(dsm) || MPI_Finalize();
+            }""", *flags_of("hdf5-openmpi"))
+        self.assertEqual(self.mpi_job(("env", "LD_PRELOAD=./shim.so", *model)).count("is started again"), 2)
+        self.assertEqual(list(self.folder.glob("out/.*")), [])
 
     def test_what_the_program_has_flushed_or_has_left_as_it_succeeded_stays(self):
         code = """

@@ -106,7 +106,8 @@ class Writers(ModelTest):
             int main(int count, char** words) {
               fdsm_t* dsm;
               void* base;
-              CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_keep_file(dsm, "log") && !fdsm_restore(dsm, NULL));
+              CHECK(!fdsm_attach(NULL, &dsm) && (getenv("NETCDF") || !fdsm_keep_file(dsm, "log")));
+              CHECK(fdsm_restore(dsm, NULL) == FDSM_OK);
               if (count > 2) CHECK(fdsm_map(dsm, &base) == FDSM_OK);
               if (count > 1) CHECK(fdsm_detach(dsm) == FDSM_OK);
               if (!first_time()) return 0;
@@ -114,9 +115,10 @@ class Writers(ModelTest):
               while (access("go", F_OK) != 0) usleep(10000);
               fclose(fopen("log", "a")), pause();
             }""")
-        for words in [], ["detached"], ["detached", "mapped"]:
+        with_netcdf = "env", "NETCDF=1", "LD_PRELOAD=libnetcdf.so", *model
+        for words in model, (*model, "detached"), (*model, "detached", "mapped"), with_netcdf:
             self.remove("died", "go")
-            with Background(*self.launcher("--fresh"), *model, *words, cwd=self.folder) as job:
+            with Background(*self.launcher("--fresh"), *words, cwd=self.folder) as job:
                 job.await_line("waits on")
                 rank, node = map(int, re.search(r"(\d+) waits on (\d+)", job.output).groups())
                 others = {job.process.pid, *(node_pid(self.folder / "c", n) for n in range(5))} - {node}

@@ -203,8 +203,9 @@ ssize_t read(int fd, void* buffer, size_t bytes) {
 ssize_t write(int fd, const void* buffer, size_t bytes) {
   return pass({Way::out, fd}, buffer, bytes, [&](void* piece, size_t length, off_t) {
     KeptPath* const kept = KeptPath::appended_through(fd);
-    return KeptPath::note_write(
-        fd, kept != nullptr ? kept->appender.write(piece, length) : next_write(fd, piece, length));
+    return KeptPath::finish_write(
+        fd, std::array{iovec{piece, length}}, -1,
+        kept != nullptr ? kept->appender.write(piece, length) : next_write(fd, piece, length));
   });
 }
 
@@ -216,7 +217,8 @@ ssize_t pread(int fd, void* buffer, size_t bytes, off_t offset) {
 
 ssize_t pwrite(int fd, const void* buffer, size_t bytes, off_t offset) {
   return pass({Way::out, fd, true}, buffer, bytes, [&](void* piece, size_t length, off_t done) {
-    return KeptPath::note_write(fd, next_pwrite(fd, piece, length, offset + done));
+    return KeptPath::finish_write(fd, std::array{iovec{piece, length}}, offset + done,
+                                  next_pwrite(fd, piece, length, offset + done));
   });
 }
 
@@ -261,9 +263,11 @@ ssize_t readv(int fd, const iovec* list, int count) {
 }
 
 ssize_t writev(int fd, const iovec* list, int count) {
-  if (!in_block(buffers_of(list, count))) return KeptPath::note_write(fd, next_writev(fd, list, count));
+  if (!in_block(buffers_of(list, count)))
+    return KeptPath::finish_write(fd, {list, static_cast<size_t>(std::max(count, 0))}, -1,
+                                  next_writev(fd, list, count));
   return bounce({Way::out, fd}, buffers_of(list, count),
-                [&](void* piece, size_t length, off_t) { return next_write(fd, piece, length); });
+                [&](void* piece, size_t length, off_t) { return write(fd, piece, length); });
 }
 
 ssize_t preadv(int fd, const iovec* list, int count, off_t offset) {
@@ -274,9 +278,11 @@ ssize_t preadv(int fd, const iovec* list, int count, off_t offset) {
 }
 
 ssize_t pwritev(int fd, const iovec* list, int count, off_t offset) {
-  if (!in_block(buffers_of(list, count))) return next_pwritev(fd, list, count, offset);
+  if (!in_block(buffers_of(list, count)))
+    return KeptPath::finish_write(fd, {list, static_cast<size_t>(std::max(count, 0))}, offset,
+                                  next_pwritev(fd, list, count, offset));
   return bounce({Way::out, fd, true}, buffers_of(list, count), [&](void* piece, size_t length, off_t done) {
-    return next_pwrite(fd, piece, length, offset + done);
+    return pwrite(fd, piece, length, offset + done);
   });
 }
 
@@ -285,7 +291,7 @@ ssize_t preadv2(int fd, const iovec* list, int count, off_t offset, int flags) {
 }
 
 ssize_t pwritev2(int fd, const iovec* list, int count, off_t offset, int flags) {
-  return pass_flagged(Way::out, next_pwritev2, fd, list, count, offset, flags);
+  return KeptPath::note_write(fd, pass_flagged(Way::out, next_pwritev2, fd, list, count, offset, flags));
 }
 
 size_t fread(void* buffer, size_t size, size_t count, FILE* file) {

@@ -59,6 +59,13 @@ bool any_loaded_object(Visit visit) {
   return ::dl_iterate_phdr(call, &visit) != 0;
 }
 
+/// Also in an object that was loaded with RTLD_LOCAL. Null if there is none.
+[[nodiscard]] inline void* first_definition(std::string_view name) {
+  void* first = nullptr;
+  any_loaded_object([&](const LoadedObject& object) { return (first = object.function(name)) != nullptr; });
+  return first;
+}
+
 [[nodiscard]] inline int objects_ever_loaded() {
   return ::dl_iterate_phdr(
       [](dl_phdr_info* first, std::size_t, void*) { return static_cast<int>(first->dlpi_adds); }, nullptr);

@@ -58,6 +58,8 @@ class Runtime {
   void* handle_;
 };
 
+[[nodiscard]] inline Runtime libc() { return Runtime{::dlopen("libc.so.6", RTLD_LAZY | RTLD_NOLOAD)}; }
+
 /// For buffers that have neither a lock nor a gate, and that another thread or process may be using: whether
 /// the program has said that they can be flushed. It fails if the program has said nothing.
 [[nodiscard]] Result<bool> may_flush_unguarded(std::string_view what);

@@ -158,8 +158,7 @@ int truncate_file(int descriptor, off_t length) {
 
 template <class Function>
 bool rebind(const LoadedObject& runtime, const char* name, auto* ours, std::atomic<Function*>& plain) {
-  void* first = nullptr;
-  any_loaded_object([&](const LoadedObject& object) { return (first = object.function(name)) != nullptr; });
+  void* const first = first_definition(name);
   plain = reinterpret_cast<Function*>(first);
   return first != nullptr && std::ranges::all_of(runtime.slots_for(name), [&](const auto* slot) {
            return bind_slot(slot, at<void>(word(ours)));

@@ -48,6 +48,24 @@ ssize_t KeptPath::note_write(int descriptor, ssize_t count) {
   return count;
 }
 
+ssize_t KeptPath::finish_write(int descriptor, std::span<const iovec> buffers, off_t place, ssize_t count) {
+  if (count <= 0 || !is_any()) return note_write(descriptor, count);
+  auto skipped = static_cast<std::size_t>(count);
+  for (const auto& [data, bytes] : buffers) {
+    const std::size_t done = std::min(skipped, bytes);
+    skipped -= done;
+    if (done == bytes) continue;
+    if (of(descriptor) == nullptr) break;
+    // These come back here.
+    const char* const rest = static_cast<const char*>(data) + done;
+    const ssize_t more = place < 0 ? ::write(descriptor, rest, bytes - done)
+                                   : ::pwrite(descriptor, rest, bytes - done, place + count);
+    count += std::max<ssize_t>(more, 0);
+    if (std::cmp_not_equal(more, bytes - done)) break;
+  }
+  return count;
+}
+
 void KeptPath::note_failure(int error) {
   int none = 0;
   failure_.compare_exchange_strong(none, error);

@@ -4,8 +4,11 @@
 // Nothing that takes a descriptor locks or allocates, since it runs inside the program's `write`.
 #pragma once
 
+#include <sys/uio.h>
+
 #include <atomic>
 #include <filesystem>
+#include <span>
 
 #include "client/output/appender.h"
 #include "client/output/file_end.h"
@@ -29,6 +32,8 @@ class KeptPath {
   [[nodiscard]] static KeptPath* appended_through(int descriptor);
   /// Returns `count`, which is a write's result, and leaves errno alone.
   static ssize_t note_write(int descriptor, ssize_t count);
+  /// Likewise. It also finishes a short one, which may be a full disk's only sign. `place` is -1 for none.
+  static ssize_t finish_write(int descriptor, std::span<const iovec> buffers, off_t place, ssize_t count);
   /// Flushes and syncs them all, and fails if one lacks output.
   [[nodiscard]] static Result<> finish_all();
 

@@ -60,6 +60,17 @@ bool all_of_mpi_flush(std::size_t processes) {
   return processes != 0;
 }
 
+void rebind(const LoadedObject& library,
+            std::initializer_list<std::pair<const char*, std::uintptr_t>> routes) {
+  for (const auto& [name, ours] : routes) {
+    for (const auto* const slot : library.slots_for(name)) {
+      // Otherwise another thread is still loading it.
+      const bool is_bound = any_loaded_object([&](const LoadedObject& home) { return home.contains(*slot); });
+      if (is_bound && *slot != ours) std::ignore = bind_slot(slot, at<void>(ours));
+    }
+  }
+}
+
 bool is_linked_in(std::uintptr_t function, std::string_view library) {
   Dl_info home{};
   if (::dladdr(at<void>(function), &home) == 0) return true;

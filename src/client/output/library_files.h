@@ -7,6 +7,7 @@
 #include <climits>
 #include <map>
 
+#include "client/interpose/loaded_object.h"
 #include "client/output/flushing.h"
 
 namespace fdsm::flushing {
@@ -26,6 +27,9 @@ void for_each_open_file(const std::function<void(Inode, int descriptor)>& visit)
 /// Each process numbers its files in its own way, and all must come to those that they share in one order.
 template <class Id>
 using ByName = std::multimap<std::string, Id>;
+/// Makes that library's calls by those names go to those functions.
+void rebind(const LoadedObject& library,
+            std::initializer_list<std::pair<const char*, std::uintptr_t>> routes);
 [[nodiscard]] bool is_linked_in(std::uintptr_t function, std::string_view library);
 /// Whether that runtime's HDF5 has the file open, and must not flush it.
 [[nodiscard]] std::function<bool(std::string_view path, std::size_t processes)> hdf5_exceptions(

@@ -7,6 +7,8 @@
 #include "client/interpose/interposed.h"
 #include "client/output/file_bytes.h"
 #include "client/output/gates.h"
+#include "client/output/library_files.h"
+#include "client/output/shared_hdf5_files.h"
 #include "client/output/undo_file.h"
 #include "job/participant.h"
 #include "system/files.h"
@@ -15,6 +17,7 @@ namespace fdsm::rewritten_files {
 namespace {
 
 constinit std::atomic<pid_t> stepper{0};
+constinit std::atomic<bool> is_loaded{false};
 constinit thread_local bool redefines = false;
 
 /// Another process's checkpoint cannot end an undo file, so such a one must at least see its own flushes.
@@ -226,26 +229,25 @@ int open_file(const char* path, int flags, mode_t mode) {
 
 void watch(const LoadedObject& object) {
   if (object.function("H5Fflush") == nullptr && object.function("nc_sync") == nullptr) return;
+  is_loaded = true;
+  const bool is_shared_hdf5 = object.path().substr(object.path().rfind('/') + 1).starts_with("libhdf5");
+  // One that is linked in would bring the program's own calls to MPI-IO with it.
+  if (is_shared_hdf5) shared_hdf5_files::watch(object);
   // A static Fortran runtime has the same calls bound to FortranRuntime.
   if (object.function("_gfortran_st_write") != nullptr) return;
-  const bool is_shared_hdf5 = object.path().substr(object.path().rfind('/') + 1).starts_with("libhdf5");
   const std::uintptr_t opener = is_shared_hdf5 ? word(open_file<true>) : word(open_file<false>);
-  for (const auto& [name, ours] : {std::pair{"open", opener},
-                                   {"open64", opener},
-                                   {"write", word(write_file)},
-                                   {"pwrite", word(pwrite_file)},
-                                   {"pwrite64", word(pwrite_file)},
-                                   {"ftruncate", word(truncate_file)},
-                                   {"ftruncate64", word(truncate_file)},
-                                   {"close", word(close_file)}}) {
-    for (const auto* const slot : object.slots_for(name)) {
-      // Otherwise another thread is still loading it.
-      const bool is_bound = any_loaded_object([&](const LoadedObject& home) { return home.contains(*slot); });
-      if (is_bound && *slot != ours) std::ignore = bind_slot(slot, at<void>(ours));
-    }
-  }
+  flushing::rebind(object, {{"open", opener},
+                            {"open64", opener},
+                            {"write", word(write_file)},
+                            {"pwrite", word(pwrite_file)},
+                            {"pwrite64", word(pwrite_file)},
+                            {"ftruncate", word(truncate_file)},
+                            {"ftruncate64", word(truncate_file)},
+                            {"close", word(close_file)}});
 }
 
+bool has_library() { return is_loaded; }
+bool has_opened_any() { return newest != nullptr; }
 void note_steps() { stepper = ::getpid(); }
 
 bool is_hdf5(int descriptor) {

@@ -15,6 +15,9 @@ enum class Format : std::uint8_t { classic_netcdf, hdf5 };
 void watch(const LoadedObject& object);
 /// At a restore or checkpoint. A program that makes neither is left alone.
 void note_steps();
+/// Whether the process has one of those libraries, and whether that has ever opened a file for writing.
+[[nodiscard]] bool has_library();
+[[nodiscard]] bool has_opened_any();
 /// By its signature, and with no call to the library.
 [[nodiscard]] bool is_hdf5(int descriptor);
 

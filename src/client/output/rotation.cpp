@@ -248,7 +248,7 @@ void watch_renames() {
     auto* const in_folders = +[](int old_folder, const char* from, int new_folder, const char* to) {
       return rename_file(old_folder, from, new_folder, to, 0);
     };
-    const flushing::Runtime libc{::dlopen("libc.so.6", RTLD_LAZY | RTLD_NOLOAD)};
+    const flushing::Runtime libc = flushing::libc();
     return divert(std::to_array<Route>({{libc.find<void>("rename"), at<void>(word(plain))},
                                         {libc.find<void>("renameat"), at<void>(word(in_folders))},
                                         {libc.find<void>("renameat2"), at<void>(word(rename_file))}}));

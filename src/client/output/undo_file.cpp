@@ -21,8 +21,8 @@ constexpr time_t seconds_of_write_back = 60;
 
 /// Each locks one byte. On a file system with no locks, both always succeed.
 enum class Holder : std::uint8_t { writer, mender };
-bool lock(const Fd& file, Holder holder) {
-  flock byte{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = raw(holder), .l_len = 1, .l_pid = 0};
+bool lock(const Fd& file, Holder holder, short type) {
+  flock byte{.l_type = type, .l_whence = SEEK_SET, .l_start = raw(holder), .l_len = 1, .l_pid = 0};
   while (::fcntl(file.get(), holder == Holder::mender ? F_OFD_SETLKW : F_OFD_SETLK, &byte) != 0) {
     if (errno != EINTR) return errno != EAGAIN;
   }
@@ -35,22 +35,57 @@ UndoFile::Piece UndoFile::Piece::of(std::uint64_t at, std::string_view text) {
   return {at, text.size(), text.empty() ? 0 : XXH3_64bits_withSeed(text.data(), text.size(), at)};
 }
 
-Result<UndoFile> UndoFile::begin(int descriptor, bool durable) {
-  UndoFile undo;
-  undo.descriptor_ = descriptor;
-  undo.durable_ = durable;
-  undo.path_ = beside(path_behind(descriptor), ".fdsm-undo");
-  ::unlink(undo.path_.c_str());
-  undo.own_.reset(::open(undo.path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!undo.own_) return fail_errno("cannot write " + undo.path_.string());
-  lock(undo.own_, Holder::writer);
+std::filesystem::path UndoFile::path_for(int descriptor) {
+  return beside(path_behind(descriptor), ".fdsm-undo");
+}
+
+Result<> UndoFile::make(int flags, std::uint64_t length) {
+  own_.reset(::open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC | flags, 0600));
+  if (!own_) return fail_errno("cannot write " + path_.string());
+  lock(own_, Holder::writer, F_RDLCK);
   const job::Ticket ticket = job::Ticket::from_environment().value_or(job::Ticket{});
-  undo.head_.cluster = ticket.cluster;
-  undo.head_.attempt = ticket.attempt;
-  undo.head_.length = undo.head_.length_after = length_of(descriptor);
-  undo.is_saved_.resize((undo.head_.length + piece_bytes - 1) / piece_bytes);
+  head_.cluster = ticket.cluster;
+  head_.attempt = ticket.attempt;
+  head_.length = head_.length_before = head_.length_after = length;
+  is_saved_.resize((length + piece_bytes - 1) / piece_bytes);
+  return {};
+}
+
+Result<UndoFile> UndoFile::begin(int descriptor, bool durable) {
+  UndoFile undo{descriptor};
+  undo.durable_ = durable;
+  ::unlink(undo.path_.c_str());
+  FDSM_TRY(undo.make(O_EXCL, length_of(descriptor)));
   undo.head_.witnesses[0] = undo.piece_at(0, most_witnessed_bytes);
   return undo;
+}
+
+Result<UndoFile> UndoFile::join(int descriptor, std::uint64_t length) {
+  UndoFile undo{descriptor};
+  undo.durable_ = true;
+  FDSM_TRY(undo.make(0, length));
+  if (!is_own_file(undo.path_)) return fail_errno("cannot write " + undo.path_.string(), EACCES);
+  undo.head_.length_after = UINT64_MAX;
+  if (!write_at(undo.own_.get(), 0, stored(undo.head_)) || ::fcntl(undo.own_.get(), F_SETFL, O_APPEND) != 0)
+    return fail_errno("cannot write " + undo.path_.string());
+  return undo;
+}
+
+// Nobody overwrites a piece before it is in the file, so its first copy there has the old bytes.
+Result<> UndoFile::save_in_turn(std::uint64_t from, std::uint64_t until) {
+  lock(own_, Holder::mender, F_WRLCK);
+  const AtExit unlocked{[&] { lock(own_, Holder::mender, F_UNLCK); }};
+  const std::uint64_t length = length_of(own_.get());
+  while (read_until_ < length) {
+    const auto text = read_at(own_.get(), read_until_, sizeof(Piece));
+    if (!text) return fail_errno("cannot read " + path_.string());
+    const auto piece = from_stored<Piece>(*text);
+    if (!piece || read_until_ + sizeof(Piece) + piece->bytes > length || piece->at >= head_.length)
+      return fail("another process has failed to write " + path_.string());
+    is_saved_[piece->at / piece_bytes] = true;
+    read_until_ += sizeof(Piece) + piece->bytes;
+  }
+  return save(from, until);
 }
 
 Result<> UndoFile::save(std::uint64_t from, std::uint64_t until) {
@@ -140,7 +175,7 @@ Result<> UndoFile::put_back(const std::filesystem::path& target) const {
   head.witnesses = {};
   const Fd file{::open(target.c_str(), O_WRONLY | O_CLOEXEC)};
   if (!file || !write_at(own_.get(), 0, stored(head))) return fail_errno(what);
-  // A child of fork may have saved a piece again.
+  // Another process may have saved a piece again.
   for (const auto& [piece, at] : pieces | std::views::reverse) {
     const auto text = read_at(own_.get(), at, piece.bytes);
     if (!text || !write_at(file.get(), piece.at, *text)) return fail_errno(what);
@@ -155,13 +190,11 @@ Result<> UndoFile::recover(int descriptor) {
   const bool writes = (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
   if (!writes && (!ticket || ticket->attempt < 2)) return {};
   const std::filesystem::path target = path_behind(descriptor);
-  UndoFile undo;
-  undo.descriptor_ = descriptor;
-  undo.path_ = beside(target, ".fdsm-undo");
+  UndoFile undo{descriptor};
   if (!is_own_file(undo.path_)) return {};
   undo.own_.reset(::open(undo.path_.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
   if (!undo.own_) return errno == ENOENT ? Result<>{} : fail_errno("cannot open " + undo.path_.string());
-  lock(undo.own_, Holder::mender);
+  lock(undo.own_, Holder::mender, F_WRLCK);
   if (status_behind(undo.own_.get()).st_nlink == 0) return {};
   const auto text = read_at(undo.own_.get(), 0, sizeof(Head));
   if (!text) return fail_errno("cannot read " + undo.path_.string());
@@ -169,7 +202,8 @@ Result<> UndoFile::recover(int descriptor) {
   undo.head_ = head.value_or(Head{});
   // A lock may not cross hosts, and a lost host may still hold one. The attempt tells more.
   const bool is_of_this_job = ticket && ticket->cluster == undo.head_.cluster;
-  if (is_of_this_job ? undo.head_.attempt >= ticket->attempt : !writes || !lock(undo.own_, Holder::writer))
+  if (is_of_this_job ? undo.head_.attempt >= ticket->attempt
+                     : !writes || !lock(undo.own_, Holder::writer, F_WRLCK))
     return {};
   if (head && head->format == Head{}.format && (length_of(descriptor) != 0 || head->length_after == 0)) {
     if (undo.is_as_left()) {

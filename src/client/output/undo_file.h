@@ -17,6 +17,9 @@ class UndoFile {
  public:
   /// Unless it is `durable`, it bears only the loss of its process, and not that of the host.
   [[nodiscard]] static Result<UndoFile> begin(int descriptor, bool durable);
+  /// One that several processes fill, for a file that was whole at that length. It takes only save_in_turn().
+  [[nodiscard]] static Result<UndoFile> join(int descriptor, std::uint64_t length);
+  [[nodiscard]] static std::filesystem::path path_for(int descriptor);
   /// For one that has just been opened. Undoes the changes of a writer who has been killed.
   [[nodiscard]] static Result<> recover(int descriptor);
 
@@ -24,6 +27,7 @@ class UndoFile {
   [[nodiscard]] Result<> before_resize(std::uint64_t length);
   /// After either, with the bytes that were written.
   void after_change(std::uint64_t at, std::string_view written);
+  [[nodiscard]] Result<> save_in_turn(std::uint64_t from, std::uint64_t until);
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
 
@@ -49,14 +53,15 @@ class UndoFile {
     std::array<Piece, 2> witnesses;  ///< Its first bytes, and those last written.
   };
 
-  UndoFile() = default;
+  explicit UndoFile(int descriptor) : descriptor_(descriptor), path_(path_for(descriptor)) {}
+  [[nodiscard]] Result<> make(int flags, std::uint64_t length);
   [[nodiscard]] Result<> before_change(std::uint64_t from, std::uint64_t until, std::uint64_t length);
   [[nodiscard]] Result<> save(std::uint64_t from, std::uint64_t until);
   [[nodiscard]] Piece piece_at(std::uint64_t at, std::uint64_t bytes) const;
   [[nodiscard]] bool is_as_left() const;
   [[nodiscard]] Result<> put_back(const std::filesystem::path& target) const;
 
-  int descriptor_ = -1;  ///< Of the file that is changed.
+  int descriptor_;  ///< Of the file that is changed.
   std::filesystem::path path_;
   Fd own_;
   Head head_;
@@ -64,6 +69,7 @@ class UndoFile {
   bool has_durable_name_ = false;
   std::vector<bool> is_saved_;  ///< For each piece.
   std::uint64_t pieces_ahead_ = 0;
+  std::uint64_t read_until_ = sizeof(Head);  ///< Of what other processes have saved.
 };
 
 }  // namespace fdsm

@@ -3,7 +3,9 @@
 #include <mutex>
 
 #include "client/mapping.h"
+#include "client/output/rewritten_files.h"
 #include "client/output/rotation.h"
+#include "client/output/unseen_failures.h"
 #include "job/participant.h"
 
 namespace fdsm::writer_guard {
@@ -36,11 +38,7 @@ void stand_again() {
     end_process("its kept files have lost their guard: ", stands.error().message);
 }
 
-}  // namespace
-
-Result<> begin(const NodeLink& link) {
-  const Result<bool> sees_new_threads = prepare_for_guard();
-  if (sees_new_threads) rotation::watch_renames();
+Result<> begin_with(const NodeLink& link, const Result<bool>& sees_new_threads) {
   const std::lock_guard lock{state.mutex};
   if (!sees_new_threads || !link.is_rank()) return {};
   if (state.link == nullptr) {
@@ -49,6 +47,25 @@ Result<> begin(const NodeLink& link) {
   }
   state.sees_new_threads = *sees_new_threads;
   return stand();
+}
+
+}  // namespace
+
+Result<> begin(const NodeLink& link) {
+  const Result<bool> sees_new_threads = prepare_for_guard();
+  if (sees_new_threads) {
+    rotation::watch_renames();
+    watch_unseen_failures();
+  }
+  return begin_with(link, sees_new_threads);
+}
+
+Result<> begin_for_formats(const NodeLink& link) {
+  // A mapping's guard ends with the detach, and files are often closed after that.
+  const bool may_write =
+      Mapping::current() == nullptr ? rewritten_files::has_library() : rewritten_files::has_opened_any();
+  if (!may_write || !link.is_rank() || link.channel().writes_files) return {};
+  return begin_with(link, prepare_for_guard());
 }
 
 Relief::Relief() {

@@ -9,6 +9,8 @@ namespace fdsm::writer_guard {
 /// For a process that keeps a file. It also puts the library in front of `write` and `rename`.
 /// A tool that rules out a mapping rules this out too.
 [[nodiscard]] Result<> begin(const NodeLink& link);
+/// At each restore and checkpoint, for one that may write NetCDF or HDF5 files with no other guard.
+[[nodiscard]] Result<> begin_for_formats(const NodeLink& link);
 
 /// A mapping has one of these for as long as it has its own guard.
 class Relief {
