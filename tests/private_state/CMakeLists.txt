@@ -5,6 +5,7 @@ foreach(class Variables Room Files)
   fdsm_user_test(private_state.${name} test_private_state.py CLASS ${class})
 endforeach()
 fdsm_user_test(private_state.open_calls test_open_calls.py PROCESSORS 2)
+fdsm_user_test(private_state.sections test_sections.py PROCESSORS 1)
 add_executable(test-moved moved.cpp)
 target_link_libraries(test-moved PRIVATE fdsm)
 # A sanitizer's own `delete` does not go through `free`. It reports the freed memory itself, and ends the program.
