@@ -71,6 +71,23 @@ class Python(ScriptTest):
             ranks=1,
         )
 
+    def test_so_must_arguments_slots_and_arrays_whose_interior_is_protected(self):
+        self.job(
+            """
+            class Sea:
+                __slots__ = "now", "next"
+            def solve(u, v):
+                block.protect("u", u[1:-1]); block.protect("u", u[1:-1])
+                u, v = v, u
+                assert "'u'" in refusal(block.checkpoint, 1)
+            sea = Sea(); sea.now, sea.next, *both = (numpy.zeros(9) for _ in range(4))
+            block.protect("heat", sea.now); block.restore(); solve(*both)
+            sea.now, sea.next = sea.next, sea.now
+            assert "'heat'" in refusal(block.checkpoint, 1)
+            """,
+            ranks=1,
+        )
+
     def test_a_variable_that_goes_over_several_arrays_is_no_swap(self):
         self.job(
             """
@@ -82,6 +99,12 @@ class Python(ScriptTest):
                 block.restore()
                 for step, field in enumerate(fields.values(), 1):
                     block.checkpoint(step)
+                exec("rate = 5"); queue = [numpy.zeros(9) for _ in "abc"]
+                for name, field in zip("abc", queue):
+                    block.protect(name, field)
+                field = queue.pop(0); block.checkpoint(4)
+                assert eval("rate") == 5
+                locals().clear(); block.checkpoint(5)
                 del view; block.release("a")
             model()
             """,
@@ -139,6 +162,32 @@ class Names(ScriptTest):
                         assert "a name of its own" in refusal(phase, name, 300)
                     else:
                         phase(name, 300, step); block.restore()
+            """,
+            ranks=1,
+        )
+
+    def test_nor_one_from_whose_result_the_next_begins(self):
+        self.job(
+            """
+            block.restore(); u = numpy.zeros(9)
+            block.protect("u", u); block.unprotect("u"); u += 1000
+            block.protect("u", u); u += 1; block.checkpoint(25); block.unprotect("u")
+            block.restore(); block.protect("u", u); block.unprotect("u"); u += 1000
+            assert "a name of its own" in refusal(block.protect, "u", u)
+            """,
+            ranks=1,
+        )
+
+    def test_a_resized_array_that_begins_as_zeros_each_time_goes_on_after_a_kill(self):
+        self.job(
+            """
+            step = block.restore(); block.protect("u", u := numpy.zeros(9 if step else 8))
+            for step in range(step + 1, 4):
+                u += 1; block.unprotect("u"); block.protect("u", new := numpy.zeros(9))
+                new[:] = u[0]; u = new; block.checkpoint(step)
+                if step == 2:
+                    die()
+            assert all(u == 3)
             """,
             ranks=1,
         )

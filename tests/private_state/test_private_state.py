@@ -256,11 +256,12 @@ class Variables(ScriptTest):
             def save(step, array):
                 with fdsm.attach() as own:
                     own.protect("u", array); own.checkpoint(step)
-            u = numpy.zeros(900); block.restore(); save(1, u)
-            for value in 1, 2, 0, 3:
+            with fdsm.attach() as first:
+                first.protect("u", u := numpy.zeros(900)); first.restore(); u += 1; first.checkpoint(1)
+            for value in 0, 1, 1, 0, 3:
                 u[:] = value; save(2, u)
                 assert all(u == value)
-            assert "moved and changed" in refusal(save, 2, u + 1)
+            assert "has changed" in refusal(save, 2, u + 1)
             block.protect("u", u)
             for value in 4, 5:
                 u[:] = value
@@ -280,6 +281,8 @@ class Variables(ScriptTest):
                 with fdsm.attach() as own:
                     own.protect("u", u := numpy.zeros(9)); u += 1; own.checkpoint(step)
             assert all(u == 3)
+            u += 1
+            assert "has changed" in refusal(block.protect, "u", u)
             """,
             ranks=1,
         )

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from ._callbacks import Callbacks
 from ._errors import Invalid
-from ._holders import Holder, find_holders
+from ._holders import Holder, Place, find_holders, first_swapped, place_of
 from ._modules import Modules
 
 
@@ -33,15 +33,6 @@ def form_of(array: NDArray[Any]) -> str:
     return f"{kind} of shape {array.shape} in {'C' if array.flags.c_contiguous else 'Fortran'} order"
 
 
-def _place_of(array: NDArray[Any]) -> tuple[int, int]:
-    return np.asarray(array).__array_interface__["data"][0], array.nbytes
-
-
-def _holders_of(array: NDArray[Any], found: dict[Holder, NDArray[Any]]) -> set[Holder]:
-    place = _place_of(array)
-    return {holder for holder, held in found.items() if held.nbytes == place[1] and _place_of(held) == place}
-
-
 def _count_references(argument: object) -> int:
     return sys.getrefcount(argument)
 
@@ -59,39 +50,38 @@ class Protected:
     def __init__(self) -> None:
         self._arrays: dict[str, NDArray[Any]] = {}
         self._watched: set[str] = set()
-        self._holders: dict[str, set[Holder]] = {}
-        self._passing: set[Holder] = set()  # Such as the variable of a loop over all arrays.
+        self._places: dict[str, Place] = {}  # Of those that must not be swapped.
+        self._holders: dict[Holder, Place] = {}
         self._has_restored = False
         self._known: set[str] = set()
         self._checks = 0
         self.modules = Modules()
 
     def add(self, name: str, array: NDArray[Any], is_temporary: bool, callbacks: Callbacks) -> None:
+        # A program that protects a name at a new place knows that it must.
+        is_new, stays = name not in self._known, self._places.get(name) == place_of(array)
         self.remove(name)
         self._arrays[name] = array
         # Memory that NumPy does not own may be in use without any array.
         if not is_temporary and isinstance(array.base, np.ndarray) and array.base.flags.owndata:
             self._watched.add(name)
-        # A program that protects a name again knows that it must.
-        if name not in self._known:
+        if is_new or stays:
+            self._places[name] = place_of(array)
+        if is_new:
             self._known.add(name)
-            holders = _holders_of(array, find_holders())
-            for others in self._holders.values():
-                self._passing |= others & holders
-            self._holders[name] = holders
+            self._holders = find_holders()
         if self._checks == 0:
             self.check_after(callbacks)
 
     def before_restore(self) -> None:
         # By now each array is where the program keeps it.
-        if self._holders and not self._has_restored:
-            found = find_holders()
-            self._holders = {name: _holders_of(self._arrays[name], found) for name in self._holders}
+        if self._places and not self._has_restored:
+            self._holders = find_holders()
         self._has_restored = True
         self.check()
 
     def remove(self, name: str) -> None:
-        self._holders.pop(name, None)
+        self._places.pop(name, None)
         self._watched.discard(name)
         self._arrays.pop(name, None)
 
@@ -107,13 +97,8 @@ class Protected:
                     f"the program no longer has the array that is protected as '{name}', as after u = u + 1; "
                     "assign in place, as in u[...] = u + 1, or protect the new array, or end its protection"
                 )
-        found = find_holders() if any(self._holders.values()) else {}
-        for name, holders in list(self._holders.items()):
-            array = self._arrays[name]
-            held = [found[holder] for holder in holders - self._passing if holder in found]
-            alike = any((new.dtype, new.size) == (array.dtype, array.size) for new in held)
-            if alike and _place_of(array) not in map(_place_of, held):
-                raise Invalid(
-                    f"the variable that is protected as '{name}' has another array, as after u, v = v, u; "
-                    "protect the new array under that name before each step or checkpoint"
-                )
+        if self._places and (swapped := first_swapped(dict(self._places), self._holders)):
+            raise Invalid(
+                f"the variable that is protected as '{swapped}' has another array, as after u, v = v, u; "
+                "protect the new array under that name before each step or checkpoint"
+            )

@@ -12,6 +12,9 @@
   up to a failure they make the same calls with the same bytes at the same addresses. After a restart from an odd step the first needs its buffers
   exchanged, and the second must not have that. The second follows the manual, so it cannot be refused either. Looking for the pointer in static data
   does not part them, since the second may keep one too.
+  An independent tester then showed both missed swaps and refused right programs in Python. It now takes two of three signs: arrays have gone round
+  among their holders, the array has left all of them, and the holder is called as the protection is. Other swaps go unseen. Looking at a function's
+  variables had also erased names that `exec` had set.
 - **Test:** `Python.test_buffers_that_are_swapped_must_be_protected_again`, `private_state.moved`.
   `Cxx.test_pointers_that_are_swapped_behind_the_librarys_back` marks the rest as a known issue.
 - **Cost:** In Python each checkpoint and each first protection looks through the variables of the calling functions. A program that swaps without

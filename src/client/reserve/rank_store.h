@@ -14,7 +14,8 @@ class RankStore {
   enum class Turn : std::uint8_t {
     first,    ///< Or one that has not changed it.
     later,    ///< Perhaps that of another phase of the program.
-    renewed,  ///< One of many: the name has had other sizes, or protections that no checkpoint saw.
+    renewed,  ///< One of many, which last only a few steps each.
+    resized,  ///< Or which have had other sizes.
   };
   /// What has become of a variable's value since the last checkpoint. See namesakes.h.
   enum class Return : std::uint8_t {

@@ -103,18 +103,20 @@ Checked<void> Variables::check_none_renamed() const {
 Checked<void> Variables::check_phase(const std::string& name, const Variable& variable) const {
   // A name that is there from the start, or is often renewed, serves no phases unless it begins in the same
   // way.
-  const bool may_serve_phases = !early_names_.contains(name) && !renewed_names_.contains(name);
-  const auto is_next_phase = [&](const std::map<std::string, Ended>& ended) {
+  const bool may_serve_phases = !early_names_.contains(name) && !turns_.contains(name);
+  const auto is_next_phase = [&](const std::map<std::string, Ended>& ended, bool is_likely) {
     const auto last = ended.find(name);
     return last != ended.end() && last->second.bytes == variable.memory.size() &&
            last->second.digest != variable.first_digest &&
-           (may_serve_phases || last->second.first_digest == variable.first_digest);
+           ((may_serve_phases && is_likely) || last->second.first_digest == variable.first_digest);
   };
   // An earlier phase has been given the value of one that began like this.
   const auto given = of_later_turns_.find(name);
   const bool is_owner = given != of_later_turns_.end() && given->second.bytes == variable.memory.size() &&
                         given->second.origin == shortened(variable.first_digest);
-  if (!is_next_phase(finished_) && (has_gone_on_ || !(is_owner || is_next_phase(passed_over_)))) return {};
+  if (!is_next_phase(finished_, !unseen_.contains(name)) &&
+      (has_gone_on_ || !(is_owner || is_next_phase(passed_over_, true))))
+    return {};
   return arrays::refuse(
       "variable '" + name +
       "' is protected anew with other values, and a restart could not tell whose "
@@ -124,7 +126,7 @@ Checked<void> Variables::check_phase(const std::string& name, const Variable& va
 
 void Variables::add_early(const std::string& name, const Given& given) {
   early_names_.insert(name);
-  variables_.emplace(name, History{given});
+  variables_.emplace(name, History{given}).first->second.is_early = true;
 }
 
 Checked<void> Variables::note_missing(const RankStore& store, const std::string& name, std::size_t bytes) {
@@ -141,31 +143,33 @@ Checked<void> Variables::note_missing(const RankStore& store, const std::string&
   return {};
 }
 
-Checked<bool> Variables::take_up(const std::string& name, const Given& given) {
+Checked<bool> Variables::take_up(const RankStore& store, const std::string& name, const Given& given) {
   if (!left_.contains(name)) return false;
   History left = left_.at(name);
-  const auto& copy = left.last_copy;
-  const bool is_fresh = !left.outlives_handles && digest_of(given.memory) == left.first_digest;
-  // Another process of the rank may have saved a later value than that copy.
-  if (is_fresh || (copy && copy->checksum == Reserve::checksum_of(copy->at, given.memory))) return false;
-  if (given.memory.data() != left.memory.data() && !copy) return false;
-  if (given.memory.data() != left.memory.data()) {
-    return arrays::refuse("variable '" + name +
-                          "' has moved and changed since its handle was detached; to keep these values, end "
-                          "its protection first, and to have the checkpoint's, call fdsm_restore");
+  const auto equals = [&](const RankStore::Entry& copy) {
+    return copy.checksum == Reserve::checksum_of(copy.at, given.memory);
+  };
+  // It is as this process left it, and another of the rank may have saved a later value.
+  if (left.last_copy ? equals(*left.last_copy) : digest_of(given.memory) == left.first_digest) return false;
+  if (left.is_early && given.memory.data() == left.memory.data() &&
+      given.memory.size() == left.memory.size() && given.form == left.form) {
+    left.handle = given.handle;
+    return variables_.emplace(name, left).second;
   }
-  if (given.memory.size() != left.memory.size() || given.form != left.form) return false;
-  left.handle = given.handle;
-  left.outlives_handles = true;
-  variables_.emplace(name, left);
-  return true;
+  const RankStore::Entry* saved = store.value_of(name);
+  if (saved == nullptr || equals(*saved) || digest_of(given.memory) == left.first_digest) return false;
+  return arrays::refuse(
+      "variable '" + name +
+      "' has changed since this process or its parent last had it protected; to keep these "
+      "values, end its protection first, and to have the checkpoint's, give it its first values");
 }
 
 Checked<void> Variables::add_late(RankStore& store, std::uint64_t step, const std::string& name,
                                   const Given& given) {
-  if (const auto known = take_up(name, given); known != false) return known.map([](bool) {});
+  if (const auto known = take_up(store, name, given); known != false) return known.map([](bool) {});
   Variable variable{History{given}};
   variable.first_digest = digest_of(given.memory);
+  variable.is_early = left_.contains(name) && left_.at(name).is_early;
   variable.follows_another = ended_names_.contains(name);
   ARRAYS_TRY(check_phase(name, variable));
   if (passed_over_.contains(name)) ARRAYS_TRY(drop(store, name));
@@ -177,10 +181,13 @@ Checked<void> Variables::add_late(RankStore& store, std::uint64_t step, const st
     variable.digest_put_back = digest_of(given.memory);
     variable.last_copy = *saved;
   }
-  if (first_sizes_.try_emplace(name, given.memory.size()).first->second != given.memory.size() ||
-      (saved != nullptr && saved->turn == Turn::renewed))
-    renewed_names_.insert(name);
-  if (saved != nullptr && saved->turn != Turn::first && saved->origin != shortened(variable.digest_put_back))
+  if (saved != nullptr && saved->turn >= Turn::renewed) turns_.emplace(name, Turn{saved->turn});
+  if (first_sizes_.try_emplace(name, given.memory.size()).first->second != given.memory.size())
+    turns_[name] = Turn::resized;
+  // An array that is resized may well begin in the same way each time.
+  if (saved != nullptr && saved->turn != Turn::first &&
+      saved->origin != shortened(variable.digest_put_back) &&
+      (saved->turn != Turn::resized || saved->origin != shortened(variable.first_digest)))
     of_later_turns_.emplace(name, *saved);
   unclaimed_.erase(name);
   variables_.emplace(name, std::move(variable));
@@ -228,7 +235,7 @@ Checked<void> Variables::end(RankStore& store, const std::string& name) {
   const RankStore::Entry* saved = store.value_of(name);
   finished_.erase(name);
   if (!ended) passed_over_.erase(name);
-  if (ended && saved == nullptr) renewed_names_.insert(name);
+  if (ended && saved == nullptr) ++unseen_[name];
   if (!ended || saved == nullptr || ended.mapped().watch->freed() ||
       (has_gone_on_ ? early_names_.contains(name) : saved->turn == Turn::first))
     return drop(store, name);
@@ -280,7 +287,13 @@ Checked<void> Variables::make_room(RankStore& store, const Named& variables) {
 }
 
 Checked<void> Variables::take(RankStore& store, std::uint64_t step) {
-  note_step(step);
+  constexpr std::uint64_t few_steps = 4;
+  const std::uint64_t steps = steps_since_ != 0 ? steps_since_ : step - std::min(step, taken_step_);
+  for (auto& [name, count] : unseen_) {
+    if (std::exchange(count, 0) * few_steps > steps) turns_.emplace(name, Turn::renewed);
+  }
+  note_step(taken_step_ = step);
+  steps_since_ = 0;
   for (auto value = passed_over_.begin(); has_gone_on_ && value != passed_over_.end();
        value = passed_over_.erase(value)) {
     if (!has(value->first)) ARRAYS_TRY(drop(store, value->first));
@@ -294,7 +307,7 @@ Checked<void> Variables::take(RankStore& store, std::uint64_t step) {
   ARRAYS_TRY(store.write_table().and_then([&] { return store.reserve().fix_rank_count(); }));
   for (auto& [name, variable] : variables_) {
     const RankStore::Entry* saved = store.value_of(name);
-    Turn turn = renewed_names_.contains(name) ? Turn::renewed : saved != nullptr ? saved->turn : Turn::first;
+    Turn turn = turns_.contains(name) ? turns_.at(name) : saved != nullptr ? saved->turn : Turn::first;
     if (turn == Turn::first && variable.follows_another &&
         digest_of(variable.memory) != variable.first_digest)
       turn = Turn::later;
@@ -312,7 +325,8 @@ Checked<void> Variables::take(RankStore& store, std::uint64_t step) {
 
 void Variables::note_restore(std::uint64_t step, std::uint64_t program_digest) {
   if (program_digest != 0) edition_.note("/job", std::as_bytes(std::span{&program_digest, 1}));
-  restored_step_ = step;
+  restored_step_ = taken_step_ = step;
+  steps_since_ = 0;
   has_gone_on_ = false;
   awaits_namesakes_ = true;
   left_.clear();

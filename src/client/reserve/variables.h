@@ -48,7 +48,10 @@ class Variables {
   /// For a child of fork, which has its parent's values and not its protections.
   void inherit(const Variables& parents);
 
-  void note_step(std::uint64_t step) { has_gone_on_ = has_gone_on_ || step != restored_step_; }
+  void note_step(std::uint64_t step) {
+    has_gone_on_ = has_gone_on_ || step != restored_step_;
+    ++steps_since_;
+  }
   [[nodiscard]] arrays::Checked<void> take(RankStore& store, std::uint64_t step);
   void note_checkpoint() {
     first_values_.clear();
@@ -62,8 +65,8 @@ class Variables {
   struct History : Given {
     std::uint64_t first_digest = 0;  ///< Of its bytes before anything was put back.
     std::uint64_t digest_put_back = 0;
-    bool follows_another = false;               ///< Under the same name.
-    bool outlives_handles = false;              ///< The program has been seen to work on it between two.
+    bool follows_another = false;  ///< Under the same name.
+    bool is_early = false;         ///< Protected before the restore, so it lives as long as the program does.
     std::optional<RankStore::Entry> last_copy;  ///< That this process has made or put back.
   };
   struct Variable : History {
@@ -86,7 +89,8 @@ class Variables {
   [[nodiscard]] static arrays::Checked<void> make_room(RankStore& store, const Named& variables);
   [[nodiscard]] arrays::Checked<void> put_back(RankStore& store, std::uint64_t step, const Named& variables);
   /// True if it is one that the program has gone on with since its handle was detached.
-  [[nodiscard]] arrays::Checked<bool> take_up(const std::string& name, const Given& given);
+  [[nodiscard]] arrays::Checked<bool> take_up(const RankStore& store, const std::string& name,
+                                              const Given& given);
   [[nodiscard]] arrays::Checked<void> check_phase(const std::string& name, const Variable& variable) const;
   [[nodiscard]] arrays::Checked<void> note_missing(const RankStore& store, const std::string& name,
                                                    std::size_t bytes);
@@ -103,7 +107,11 @@ class Variables {
   /// Whose protection has been ended, so that it is no news if they have no value.
   std::set<std::string> ended_names_;
   std::map<std::string, std::size_t> first_sizes_;
-  std::set<std::string> renewed_names_;  ///< See RankStore::Turn.
+  std::map<std::string, RankStore::Turn> turns_;  ///< Of the names that are renewed or resized.
+  /// Protections that no checkpoint saw. The counts are since the last.
+  std::map<std::string, std::uint64_t> unseen_;
+  std::uint64_t taken_step_ = 0;
+  std::uint64_t steps_since_ = 0;  ///< Calls, which a program with checkpoints of its own may not make.
   /// Of variables that no checkpoint has yet, in case a restore comes before one.
   std::map<std::string, std::vector<std::byte>> first_values_;
   /// Put back and ended with no step, though a later phase may have saved them.
