@@ -3,7 +3,7 @@ target_link_libraries(fdsm_archive_files PUBLIC fdsm_record fdsm_system fmt::fmt
                       PRIVATE fdsm_config nlohmann_json::nlohmann_json ZLIB::ZLIB)
 fdsm_unity(fdsm_archive_files)
 
-add_library(fdsm_archive STATIC archivist.cpp board.cpp copier.cpp dead_holders.cpp pruning.cpp scribe.cpp)
+add_library(fdsm_archive STATIC archivist.cpp board.cpp copier.cpp pruning.cpp scribe.cpp)
 target_link_libraries(fdsm_archive PUBLIC fdsm_archive_files fdsm_job PRIVATE fdsm_config fdsm_dump)
 fdsm_unity(fdsm_archive)
 

@@ -3,9 +3,9 @@
 #include <random>
 
 #include "archive/catalogue.h"
-#include "archive/dead_holders.h"
 #include "archive/succession.h"
 #include "arrays/connected.h"
+#include "job/dead_holders.h"
 #include "job/pin.h"
 #include "record/ancestry.h"
 #include "record/placement.h"
@@ -222,7 +222,7 @@ class Copier::Try {
   Result<> list_broken_locks() {
     for (std::uint64_t shard = 0; shard < connection_.layout().shards(); ++shard) {
       const auto some = in_cluster([&] {
-        return broken_locks_in(connection_, shard, task_.pin, record_.changes_at_checkpoint, timeout_);
+        return job::broken_locks_in(connection_, shard, task_.pin, record_.changes_at_checkpoint, timeout_);
       });
       FDSM_TRY(some);
       broken_locks_.insert(broken_locks_.end(), some->begin(), some->end());

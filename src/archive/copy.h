@@ -15,7 +15,7 @@ struct Manifest {
   std::uint64_t block_bytes = 0;
   std::uint64_t used_bytes = 0;             ///< To the end of the last array or stored page.
   job::JobRecord record;                    ///< See record_for_copy().
-  std::vector<std::uint32_t> broken_locks;  ///< See dead_holders.h.
+  std::vector<std::uint32_t> broken_locks;  ///< See job/dead_holders.h.
   Seal arrays;
   std::vector<Seal> parts;
 

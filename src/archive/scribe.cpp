@@ -2,8 +2,8 @@
 
 #include "archive/aside.h"
 #include "archive/claim.h"
-#include "archive/dead_holders.h"
 #include "dump/stock.h"
+#include "job/dead_holders.h"
 #include "system/parallel.h"
 
 namespace fdsm::archive {
@@ -68,8 +68,8 @@ struct Scribe::Work {
       FDSM_TRY(write_piece(cluster, *stock, {PageId{page}, count}, part, pages));
       pages_seen += count;
     }
-    const auto broken = broken_locks_in(cluster.connection, shard, task.pin,
-                                        static_cast<std::uint32_t>(task.changes), cluster.timeout);
+    const auto broken = job::broken_locks_in(cluster.connection, shard, task.pin,
+                                             static_cast<std::uint32_t>(task.changes), cluster.timeout);
     if (!broken) return fail(last_error());
     if (!broken->empty()) saw_broken_locks = true;
     return {};

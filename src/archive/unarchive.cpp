@@ -6,8 +6,8 @@
 #include "archive/aside.h"
 #include "archive/catalogue.h"
 #include "archive/copy.h"
-#include "archive/dead_holders.h"
 #include "archive/progress.h"
+#include "job/dead_holders.h"
 #include "job/record.h"
 #include "record/ancestry.h"
 #include "system/environment.h"
@@ -213,7 +213,7 @@ class Loader {
                          progress.of(static_cast<std::uint64_t>(sums[1]))));
     }
     for (const arrays::Array& array : *arrays) name(array);
-    if (rank_ == 0 && !break_locks(copy.manifest.broken_locks)) throw std::runtime_error{last_error()};
+    if (rank_ == 0 && !job::break_locks(copy.manifest.broken_locks)) throw std::runtime_error{last_error()};
     check(fdsm_checkpoint(dsm_, copy.step));
     if (speaks())
       tell(fmt::format("loaded step {} from the archive: {}", copy.step,

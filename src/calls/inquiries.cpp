@@ -54,6 +54,7 @@ void Inquiries::start(CallId call, const call::Survey& survey) {
   Inquiry& inquiry = inquiries_[call];
   inquiry.surveyed.assign(inquiry.unanswered.begin(), inquiry.unanswered.end());
   inquiry.kind = Inquiry::Kind::survey;
+  inquiry.canvasses = survey.canvasses;
   inquiry.limit = context_.now + context_.lease_over(3);
   for (const ShardId shard : inquiry.unanswered) {
     for (const Seat& seat : directory_.view(shard).seats) inquiry.unheard.insert(seat.node);
@@ -150,7 +151,7 @@ void Inquiries::tick() {
   delegated_.tick();
   for (auto& [call, inquiry] : inquiries_) {
     for (const ShardId shard : inquiry.surveyed) {
-      if (finder_.may_be_lost(shard) && !finder_.canvass(shard))
+      if ((inquiry.canvasses || finder_.may_be_lost(shard)) && !finder_.canvass(shard))
         inquiry.limit = inquiry.began + 2 * context_.lease_over(3);
     }
     const Duration grace = inquiry.kind == Inquiry::Kind::restore ? context_.grace / 4 : Duration{};
@@ -216,6 +217,14 @@ Health Inquiries::health(const Inquiry& inquiry) const {
       const bool certain = finder_.canvass(shard);
       if (certain) health.lost.emplace_back(shard);
       if (!certain) std::ranges::copy(finder_.unanswered(shard), std::inserter(missing, missing.end()));
+    }
+    if (inquiry.canvasses && present < quorum && health.stranded.empty()) {
+      const std::vector<NodeId> silent = finder_.unanswered(shard);
+      const auto answers = [&](const Seat& seat) {
+        return !context_.host(seat.node).lost && !std::ranges::binary_search(silent, seat.node);
+      };
+      if (std::cmp_less(std::ranges::count_if(directory_.view(shard).seats, answers), quorum))
+        health.stranded = silent;
     }
     if (answered) std::ranges::copy(standing->second.copyless, std::back_inserter(health.copyless));
     health.copyless.resize(std::min(health.copyless.size(), most_copyless));

@@ -48,6 +48,7 @@ class Inquiries {
     std::map<std::pair<ShardId, Generation>, std::set<NodeId>> witnesses;
     std::vector<ShardId> concerned;  ///< As in call::Spread.
     std::uint32_t delegates = 0;
+    bool canvasses = false;  ///< As in call::Survey.
   };
 
   /// The first so many nodes each ask a share of the shards, unless they are silent.

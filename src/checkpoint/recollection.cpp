@@ -27,6 +27,8 @@ std::vector<VersionRun> newest_before(const Shelf& shelf, std::uint32_t checkpoi
   return runs;
 }
 
+bool is_latest(Pin pin) { return pin.checkpoint == call::ReadPinned::latest; }
+
 /// As LockTables::free_all() would find them.
 Answer marked_locks_in(const Body& table) {
   std::vector<std::pair<std::uint32_t, std::uint64_t>> held;
@@ -45,23 +47,26 @@ Answer marked_locks_in(const Body& table) {
 
 void Recollection::follow_pin() {
   if (std::exchange(pin_, context_.era.pin) == context_.era.pin) return;
-  for (const auto& [id, shard] : std::exchange(shards_, {})) {
-    for (const auto& [page, read] : shard.reads)
+  std::erase_if(shards_, [this](const auto& entry) {
+    if (is_latest(entry.first.second)) return false;
+    for (const auto& [page, read] : entry.second.reads)
       finished_.emplace_back(read.call, refusal(std::string{not_pinned}));
-  }
+    return true;
+  });
 }
 
 void Recollection::start(CallId call, const call::ReadPinned& read) {
   follow_pin();
-  const bool is_restored =
-      context_.layout.in_block(read.page) || context_.layout.holds_program_locks(read.page);
-  if (read.pin != pin_ || pin_.checkpoint == 0 || !is_restored)
+  const bool of_locks = context_.layout.holds_program_locks(read.page);
+  const bool pinned =
+      read.pin == pin_ && pin_.checkpoint != 0 && (of_locks || context_.layout.in_block(read.page));
+  if (!pinned && !(of_locks && is_latest(read.pin)))
     return finished_.push_back({call, refusal(std::string{not_pinned})});
-  const ShardId id = context_.layout.shard_of(read.page);
-  const auto [entry, fresh] = shards_.try_emplace(id);
+  const Subject subject{context_.layout.shard_of(read.page), read.pin};
+  const auto [entry, fresh] = shards_.try_emplace(subject);
   Shard& shard = entry->second;
   const auto waiting = shard.reads.emplace(read.page, Read{call});
-  if (fresh) ask_for_lists(id, shard);
+  if (fresh) ask_for_lists(subject, shard);
   if (shard.lists.size() >= quorum) fetch(shard, waiting);
 }
 
@@ -70,17 +75,19 @@ void Recollection::cancel(CallId call) {
     std::erase_if(shard.reads, [&](const auto& entry) { return entry.second.call == call; });
 }
 
-void Recollection::ask_for_lists(ShardId id, Shard& shard) {
+void Recollection::ask_for_lists(Subject subject, Shard& shard) {
+  const auto [id, pin] = subject;
   if (shard.lists.empty()) shard.nonce = context_.random();
   shard.asked_at = context_.now;
-  const msg::Recollect question{id, directory_.view(id), shard.nonce, pin_};
+  const msg::Recollect question{id, directory_.view(id), shard.nonce, pin};
   for (const Seat& seat : question.view.seats) links_.post(seat.node, question);
   finder_.seek(id);
 }
 
 void Recollection::on(Peer from, const msg::Recollect& question) {
   keeper_.correct(from.node, question.shard, question.view);
-  if (!keeper_.serving(question.shard) || question.pin != context_.era.pin) return;
+  if (!keeper_.serving(question.shard) || (question.pin != context_.era.pin && !is_latest(question.pin)))
+    return;
   const Shelf& shelf = keeper_.find(question.shard)->shelf;
   const View& view = directory_.view(question.shard);
   // One that has missed the record may list versions that a restore has undone.
@@ -90,11 +97,12 @@ void Recollection::on(Peer from, const msg::Recollect& question) {
 }
 
 void Recollection::on(Peer from, const msg::Recollected& answer) {
-  const auto entry = shards_.find(answer.shard);
-  if (entry == shards_.end()) return;
+  const auto entry = std::find_if(
+      shards_.lower_bound({answer.shard, {}}), shards_.end(),
+      [&](const auto& one) { return one.first.first != answer.shard || one.second.nonce == answer.nonce; });
+  if (entry == shards_.end() || entry->first.first != answer.shard) return;
   Shard& shard = entry->second;
-  if (shard.nonce != answer.nonce || shard.lists.size() >= quorum || answer.generation < shard.generation)
-    return;
+  if (shard.lists.size() >= quorum || answer.generation < shard.generation) return;
   if (std::exchange(shard.generation, answer.generation) != answer.generation) shard.lists.clear();
   shard.lists[from.node] = answer.versions;
   if (shard.lists.size() < quorum) return;
@@ -129,9 +137,13 @@ Recollection::Reads::iterator Recollection::fetch(Shard& shard, Reads::iterator 
 }
 
 void Recollection::take(Peer from, const msg::Fetched& fetched) {
-  const auto entry = shards_.find(context_.layout.shard_of(fetched.page));
-  if (entry == shards_.end()) return;
-  Shard& shard = entry->second;
+  const ShardId id = context_.layout.shard_of(fetched.page);
+  for (auto entry = shards_.lower_bound({id, {}}); entry != shards_.end() && entry->first.first == id;
+       ++entry)
+    take(entry->second, from, fetched);
+}
+
+void Recollection::take(Shard& shard, Peer from, const msg::Fetched& fetched) {
   for (auto [read, end] = shard.reads.equal_range(fetched.page); read != end;) {
     Read& waiting = read->second;
     if (waiting.version == fetched.version && fetched.kind == msg::Fetched::Kind::found) {
@@ -152,7 +164,7 @@ void Recollection::tick() {
   follow_pin();
   const Duration patience = context_.lease_over(6) + context_.grace;
   for (auto entry = shards_.begin(); entry != shards_.end();) {
-    auto& [id, shard] = *entry;
+    auto& [subject, shard] = *entry;
     for (auto read = shard.reads.begin(); read != shard.reads.end() && shard.lists.size() >= quorum;) {
       if (context_.now - read->second.asked_at < patience) {
         ++read;
@@ -164,7 +176,7 @@ void Recollection::tick() {
       }
     }
     const bool due = context_.now - shard.asked_at >= patience;
-    if (due && !shard.reads.empty() && shard.lists.size() < quorum) ask_for_lists(id, shard);
+    if (due && !shard.reads.empty() && shard.lists.size() < quorum) ask_for_lists(subject, shard);
     const bool stale = shard.reads.empty() && context_.now - shard.asked_at > context_.settings.lease;
     entry = stale ? shards_.erase(entry) : std::next(entry);
   }

@@ -41,7 +41,10 @@ class Recollection {
   };
   using Reads = std::multimap<PageId, Read>;
 
-  void ask_for_lists(ShardId id, Shard& shard);
+  using Subject = std::pair<ShardId, Pin>;
+
+  void ask_for_lists(Subject subject, Shard& shard);
+  void take(Shard& shard, Peer from, const msg::Fetched& fetched);
   /// Returns the read after it.
   Reads::iterator fetch(Shard& shard, Reads::iterator read);
   [[nodiscard]] NodeId source(PageId page, const Read& read) const;
@@ -53,7 +56,7 @@ class Recollection {
   Finder& finder_;
   Keeper& keeper_;
   Pin pin_;
-  std::map<ShardId, Shard> shards_;
+  std::map<Subject, Shard> shards_;
   std::vector<std::pair<CallId, Answer>> finished_;
 };
 

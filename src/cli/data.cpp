@@ -7,6 +7,7 @@
 #include "arrays/connected.h"
 #include "cli/local_node.h"
 #include "config/config.h"
+#include "dump/later_writes.h"
 #include "job/loading.h"
 #include "job/participant.h"
 #include "job/presence.h"
@@ -110,6 +111,8 @@ Result<job::JobRecord> DataSession::go_back(const job::JobRecord& record) const 
 
 namespace {
 
+constexpr std::chrono::seconds time_for_note{10};
+
 Result<> check_may_copy(const job::JobRecord& record, const DataOptions& options) {
   if (record.filling != 0 && !options.as_is)
     return fail("a load from an archive was cut short here; give its `fdsm run --archive` again");
@@ -131,6 +134,10 @@ Result<job::JobRecord> DataSession::settle(const DataOptions& options, const job
   FDSM_TRY(check_may_copy(*record, options));
   if (options.restore) return go_back(*record);
   if (options.accept_loss) {
+    // A dump of one array needs no other shard. Without the note, --resume errs on the side of refusing.
+    if (record->held() && !record->active())
+      (void)dump::note_block_as_left({*connection_, std::min<Timeout>(timeout_, time_for_note)},
+                                     record->checkpoint);
     FDSM_TRY(record = in_words(job::change_record(*connection_, *record, job::AcceptLoss{}, timeout_)));
     if (record->active()) return fail("a job is running, and cannot be given up");
   }

@@ -10,6 +10,7 @@
 #include "dump/step.h"
 #include "dump/tiled.h"
 #include "dump/versions.h"
+#include "job/dead_holders.h"
 #include "job/pin.h"
 #include "system/files.h"
 
@@ -61,6 +62,7 @@ class Dump {
             : options_.restore ? std::optional{before->step}
                                : std::nullopt;
     if (!*pin) spend_options();
+    if (*pin) pinned_changes_ = (*pin)->changes;
     const bool restored = !*pin && step_;
     const auto stamp = in_words(arrays::Stamp::read(session_.cluster()));
     FDSM_TRY(stamp);
@@ -265,6 +267,14 @@ class Dump {
     return {};
   }
 
+  Result<std::set<std::uint32_t>> broken_locks(dump::Cluster cluster, const job::JobRecord& record) const {
+    // A half step of a job may have been cut in any section.
+    const std::uint32_t changes = cluster.pin.checkpoint != 0 ? pinned_changes_
+                                  : record.half_done()        ? UINT32_MAX
+                                                              : record.changes_at_checkpoint;
+    return in_words(job::broken_locks(cluster.connection, cluster.pin, changes, cluster.timeout));
+  }
+
   Result<> write(DumpTarget& target, const dump::OutputFile& file, Pin pin, const job::JobRecord& record) {
     const auto array = chosen_array(target);
     FDSM_TRY(array);
@@ -273,6 +283,8 @@ class Dump {
     const dump::Extent extent = extent_of(*array, header);
     Progress progress{"dumping", extent.bytes, options_.quiet};
     const dump::Cluster cluster{session_.connection(), session_.cluster().timeout, pin};
+    auto locks = target.format == Format::image ? broken_locks(cluster, record) : std::set<std::uint32_t>{};
+    FDSM_TRY(locks);
     const auto summary =
         *array && (*array)->tiled()
             ? dump::copy_out(cluster, **array, file, extent.in_file, std::ref(progress)).map([] {
@@ -286,6 +298,8 @@ class Dump {
 
     // After the reading, so that it sees any write that the reading saw.
     if (pin.checkpoint == 0) {
+      FDSM_TRY(
+          broken_locks(cluster, record).map([&](std::set<std::uint32_t> later) { locks->merge(later); }));
       const auto step = dump::step_of_block(session_.cluster(), record);
       FDSM_TRY(step);
       const auto now = session_.job();
@@ -294,7 +308,8 @@ class Dump {
     }
     const auto all = in_words(session_.directory().list());
     FDSM_TRY(all);
-    const auto trailer = dump::image_trailer({extent.bytes, step_, summary->checksum, *all});
+    const auto trailer =
+        dump::image_trailer({extent.bytes, step_, summary->checksum, *all, {locks->begin(), locks->end()}});
     target.size = extent.bytes + trailer.size();
     return file.write(extent.bytes, trailer);
   }
@@ -304,6 +319,7 @@ class Dump {
   std::vector<DumpTarget> targets_;
   const DataSession& session_;
   std::optional<std::uint64_t> step_;
+  std::uint32_t pinned_changes_ = 0;
 };
 
 struct DumpOptions {

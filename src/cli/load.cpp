@@ -8,7 +8,9 @@
 #include "arrays/tiled.h"
 #include "cli/load_plan.h"
 #include "cli/progress.h"
+#include "config/config.h"
 #include "dump/step.h"
+#include "job/dead_holders.h"
 #include "job/loading.h"
 #include "system/text.h"
 
@@ -181,6 +183,8 @@ class Loader {
     FDSM_TRY(copied);
     FDSM_TRY(check_copy(*copied));
     FDSM_TRY(dump::fill_with_zeros(cluster, plan_.erase, std::ref(progress)));
+    const std::string socket = ClusterFolder{options_.dir}.socket(session_.connection().node());
+    FDSM_TRY(in_words(job::break_locks(plan_.broken_locks, socket.c_str(), timeout())));
     FDSM_TRY(name_arrays());
     // A new array may have found the annex of an opening that was cut short.
     FDSM_TRY(untile(now_, session_));

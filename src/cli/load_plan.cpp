@@ -46,7 +46,8 @@ Result<Plan> plan_image(const Situation& now) {
               .erase = {.in_block = found->used_bytes, .bytes = now.block_bytes - found->used_bytes},
               .forget_names = stranger != now.arrays.end(),
               .names = image->arrays,
-              .step = image->step};
+              .step = image->step,
+              .broken_locks = image->broken_locks};
 }
 
 Result<Plan> plan_npy(const Situation& now) {

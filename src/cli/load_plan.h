@@ -18,6 +18,7 @@ struct Plan {
   bool forget_names = false;
   std::vector<arrays::Array> names;   ///< To create, if they are missing.
   std::optional<std::uint64_t> step;  ///< Of the checkpoint that it ends with.
+  std::vector<std::uint32_t> broken_locks{};
 };
 
 /// What a plan is made from.

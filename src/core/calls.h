@@ -151,6 +151,8 @@ struct AwaitCommit {
 };
 /// As Read, for a page of the block as the pinned checkpoint has it. Invalid once the pin has changed.
 struct ReadPinned {
+  /// As a pin's checkpoint, for locks only: what was saved before the first read with that pin's number.
+  static constexpr std::uint32_t latest = UINT32_MAX;
   static constexpr bool only_asks = true;
   PageId page{};
   Pin pin;
@@ -173,6 +175,7 @@ struct Survey {
   static constexpr bool only_asks = true;
   std::uint32_t part = 0;
   std::uint32_t parts = 1;
+  bool canvasses = false;  ///< For Health::stranded. It costs a question to every host.
 };
 /// Answers once every node knows this one's era, or three keepers of every shard have known it for a lease. A
 /// node that still holds a lease by then has heard it from them.
@@ -244,6 +247,8 @@ struct Health {
   std::vector<PageId> copyless;
   std::vector<NodeId> diskless;  ///< Three or more of some shard's keepers, which have lost their disks.
   std::vector<NodeId> diverged;  ///< Keepers whose folders seem to be from another copy of the cluster.
+  /// Nodes that do not answer, and without which some shard has no three keepers, as far as all others know.
+  std::vector<NodeId> stranded{};
 };
 
 /// While host lists differ, shards that look whole may depend on a host that was retired elsewhere.

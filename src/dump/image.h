@@ -14,6 +14,7 @@ struct Image {
   std::optional<std::uint64_t> step;  ///< Only if the bytes are exactly that checkpoint.
   std::uint64_t checksum = 0;         ///< Of the block, as in Summary.
   std::vector<arrays::Array> arrays;
+  std::vector<std::uint32_t> broken_locks{};  ///< See job/dead_holders.h.
   /// Format 1 gave every image the step of the last checkpoint, even one with later bytes.
   bool step_unchecked = false;
 };

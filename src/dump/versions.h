@@ -14,5 +14,7 @@ namespace fdsm::dump {
 /// Whether any page, but for those `spared`, has been written since that checkpoint.
 [[nodiscard]] Result<bool> written_since(Cluster cluster, std::uint32_t checkpoint,
                                          std::span<const Extent> spared);
+/// Of the bytes of those that have. Versions would not do, since a restart can save a page anew.
+[[nodiscard]] Result<std::uint64_t> digest_of_writes_since(Cluster cluster, std::uint32_t checkpoint);
 
 }  // namespace fdsm::dump

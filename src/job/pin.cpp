@@ -34,7 +34,8 @@ Tried<std::optional<Pinned>> pin(Connection& connection, Timeout timeout,
   while (true) {
     record = change_record(connection, *record, take, timeout);
     JOB_TRY(record);
-    if (record->pinned.checkpoint != 0) return Pinned{record->pinned, record->step};
+    if (record->pinned.checkpoint != 0)
+      return Pinned{record->pinned, record->step, record->changes_at_checkpoint};
     if (!record->active()) break;
     JOB_TRY(record = next_revision(connection, *record, timeout));
   }

@@ -12,6 +12,7 @@ inline constexpr LockName pin_lock{LockSpace::control, 0};
 struct Pinned {
   Pin pin;  ///< For call::ReadPinned.
   std::uint64_t step = 0;
+  std::uint32_t changes = 0;  ///< As in Rewind.
 };
 
 /// Pins the running job's last checkpoint, or waits for its first. Empty, with nothing held, if no job is

@@ -56,6 +56,13 @@ Choice refuse_stranger(const Copy& newest, const JobRecord& record, const Order&
 Choice stay_with_folder(const JobRecord& record, const Order& order) {
   if (erases(record, order)) return nullptr;
   FDSM_TRY(check_may_build_on(record, order));
+  if (order.block_is_written && would_undo_later_writes(record, order)) {
+    return fail(
+        fmt::format("the block has been written since its job was given up, and a restore would undo that. "
+                    "To go back to step {}, run `fdsm dump --restore`. To keep it, take a checkpoint first, "
+                    "or give --accept-loss to a program that does not restore",
+                    record.step));
+  }
   const auto& newest = order.archived.newest;
   const bool is_newest_copy = newest && job::have_same_checkpoint(record, newest->manifest.record);
   // A checkpoint that was loaded by hand is how work is carried over.
@@ -71,7 +78,8 @@ Choice load(const Copy& copy, const JobRecord& record, const Order& order) {
     return fail(fmt::format("the copy of step {} needs a block of {}, and this cluster's has {}", copy.step,
                             format_size(copy.manifest.used_bytes), format_size(order.block_bytes)));
   }
-  if (order.block_is_written && !holds_work(record) && !order.fresh) {
+  if ((order.block_is_written || (record.loading() && record.filling == 0)) && !holds_work(record) &&
+      !order.fresh) {
     return fail(
         fmt::format("this cluster's block has been written outside any job, and the copy of step {} would "
                     "replace that. Give another --dir, or remove this one",

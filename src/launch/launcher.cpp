@@ -212,7 +212,8 @@ void Launcher::note_wait() {
   Obstacle obstacle = connection_ != nullptr ? lookout_.obstacle(leads()) : Obstacle{};
   const bool vague = obstacle.what.empty() || obstacle.kind == Obstacle::Kind::perhaps_meant;
   if ((vague && !waiting_for_.empty()) || waiting_for_.starts_with(same_command))
-    obstacle = {.what = waiting_for_, .data_gone = vague && obstacle.data_gone};
+    obstacle = {
+        .what = waiting_for_, .data_gone = vague && obstacle.data_gone, .stranded = obstacle.stranded};
   if (obstacle.kind == Obstacle::Kind::perhaps_meant && limits_.give_up_on_ranks)
     obstacle.kind = Obstacle::Kind::given_up_in_time;
   if (!obstacle.what.empty()) pause_ = std::min(pause_, Lookout::interval);

@@ -175,6 +175,11 @@ bool erases(const JobRecord& record, const Order& order) {
 
 bool has_had_no_job(const JobRecord& record) { return record.last_job.ranks == 0 && !record.has_checkpoint; }
 
+bool would_undo_later_writes(const JobRecord& record, const Order& order) {
+  return order.resume && !order.accept_loss && record.contents == Contents::given_up && record.restores &&
+         record.has_checkpoint;
+}
+
 Result<> check_may_follow(const JobRecord& record, const Order& order) {
   return choose_start(record, order, Look::first).map([](const archive::Copy*) {});
 }

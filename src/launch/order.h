@@ -15,6 +15,8 @@ struct BatchJob {
   /// Zero in its first start, and another number in each later one. In a chain they need not rise.
   std::uint32_t requeues = 0;
   std::string array_index;  ///< Empty outside a job array.
+  /// The program may read it, so it tells jobs apart. But the job may go on where it has another, or none.
+  bool index_is_inherited = false;
 };
 
 /// It is the same on every host.
@@ -53,8 +55,9 @@ struct Order {
   ArchiveOptions archive;
   ArchiveFindings archived;       ///< Hosts may differ in these.
   std::uint64_t block_bytes = 0;  ///< Zero until the cluster is known.
-  bool block_is_written =
-      false;  ///< The leader finds that out if the record does not tell, before a copy is loaded.
+  /// It has writes that the record does not tell of. The leader finds that out before a copy replaces the
+  /// block, and before --resume takes up a job that was given up.
+  bool block_is_written = false;
 };
 
 inline constexpr const char* work_is_elsewhere =
@@ -76,6 +79,8 @@ inline constexpr const char* work_is_elsewhere =
 /// True with --fresh, unless a requeued script would erase its own progress.
 [[nodiscard]] bool erases(const job::JobRecord& record, const Order& order);
 [[nodiscard]] bool has_had_no_job(const job::JobRecord& record);
+/// The last job restores and was given up, so going on with it would undo whatever has been written since.
+[[nodiscard]] bool would_undo_later_writes(const job::JobRecord& record, const Order& order);
 /// Refuses to let a job build on the record's last one by accident. That is the cluster's, or a copy's in
 /// `archive`.
 [[nodiscard]] Result<> check_may_build_on(const job::JobRecord& record, const Order& order,

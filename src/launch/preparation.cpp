@@ -1,6 +1,7 @@
 #include "launch/preparation.h"
 
 #include "arrays/connected.h"
+#include "dump/later_writes.h"
 #include "dump/versions.h"
 #include "job/presence.h"
 #include "launch/cluster/spreading.h"
@@ -46,15 +47,32 @@ Tried<std::string> Preparation::hosts_to_wait_for(Connection& connection, const 
   return some_of(job::members(*silent), [&](NodeId host) { return address_of(site_.config, host); });
 }
 
-Tried<> Preparation::complete_findings(Connection& connection, const JobRecord& record, Order& order) const {
+Tried<> Preparation::complete_findings(Connection& connection, JobRecord& record, Order& order) const {
   if (!order.archive.folder.empty() && !order.archived.newest) {
     JOB_TRY(others_see_a_copy(connection, record, call_timeout_).map([&](bool so) {
       order.archived.others_see_more = so;
     }));
   }
-  const bool loads = choose_start(record, order, Look::last).value_or(nullptr) != nullptr;
-  if (!loads || order.blank || record.has_checkpoint || record.filling != 0 || record.erasing()) return {};
-  return is_written(connection, longest_survey_).map([&](bool so) { order.block_is_written = so; });
+  const auto choice = choose_start(record, order, Look::last);
+  if (!choice || order.fresh) return {};
+  const auto note = [&](bool written) { order.block_is_written = written; };
+  if (*choice == nullptr) {
+    if (!would_undo_later_writes(record, order)) return {};
+    return dump::has_later_writes({connection, longest_survey_}, record.checkpoint)
+        .map(note)
+        .map_error([](const Error&) { return Outcome::unavailable; });
+  }
+  if (record.has_checkpoint || record.filling != 0 || record.erasing()) return {};
+  // The first look spares a program that is at work here, which a reservation would end.
+  JOB_TRY(is_written(connection, longest_survey_).map(note));
+  if (order.block_is_written) return {};
+  const auto reserved =
+      job::change_record(connection, record, job::ReserveBlock{record.revision}, call_timeout_);
+  JOB_TRY(reserved);
+  if (reserved->run != record.run || !reserved->reserved()) return tl::unexpected{Outcome::unavailable};
+  record = *reserved;
+  JOB_TRY(job::ask(connection, call::Flush{}, longest_survey_));
+  return is_written(connection, longest_survey_).map(note);
 }
 
 // A lost host's lock passes on a lease after its ranks were missed, and an attempt that counted on it would

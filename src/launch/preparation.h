@@ -19,8 +19,9 @@ class Preparation {
                                                           const job::JobRecord& record) const;
   /// Waits for the shards, and rewinds the block, or erases it and its names, if the record asks for that.
   [[nodiscard]] job::Tried<> prepare_block(Connection& connection, const job::JobRecord& record);
-  /// Adds to the order what only the cluster can tell about where its job should start.
-  [[nodiscard]] job::Tried<> complete_findings(Connection& connection, const job::JobRecord& record,
+  /// Adds to the order what only the cluster can tell about where its job should start. It may reserve the
+  /// block.
+  [[nodiscard]] job::Tried<> complete_findings(Connection& connection, job::JobRecord& record,
                                                Order& order) const;
   /// Other hosts' nodes that had better get no ranks, although the record still counts on them. Finding them
   /// takes a while if there are any, so it begins with prepare_block().

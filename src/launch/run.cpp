@@ -85,8 +85,9 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   order.block_bytes = site.config.size;
   if (!has_copy(order)) order.missing_work = whereabouts.missing_work(site);
   order.later_run = whereabouts.later_run(site);
-  if (options.site.slurm && site.just_formatted && site.host() == NodeId{} && order.missing_work.empty() &&
-      !order.archived.newest && !order.archive.from && (!options.quiet || order.batch_job.requeues != 0))
+  if ((options.site.slurm || (options.site.many_hosts() && order.continues)) && site.just_formatted &&
+      site.host() == NodeId{} && order.missing_work.empty() && !order.archived.newest &&
+      !order.archive.from && (!options.quiet || order.batch_job.requeues != 0))
     say("these hosts had no cluster in {}, so the job starts from the beginning", site.folder.root.string());
   const auto announcement = whereabouts.announce(site);
   BatchHostWatch batch_host{site, began};
@@ -190,7 +191,10 @@ Result<int> run_on_any_cluster(RunOptions& options, const Whereabouts& whereabou
 }
 
 Result<> complete_from_slurm(RunOptions& options) {
-  if (options.order.batch_job.id == 0) options.order.batch_job = slurm::batch_job();
+  if (BatchJob& job = options.order.batch_job; job.id == 0) {
+    job = slurm::batch_job();
+    job.index_is_inherited = slurm::index_is_inherited();
+  }
   if (options.site.slurm) options.order.step = slurm::step();
   if (options.order.ranks == 0 && options.site.slurm) options.order.ranks = slurm::tasks();
   if (options.order.ranks == 0) return fail("-n is required: how many ranks run the program");

@@ -244,10 +244,19 @@ void expect_copy(JobRecord& record, const Filling& copy) {
 /// Of a block that has just been made, erased or put back.
 Block state_at_rest(const JobRecord& record) { return record.filling != 0 ? Block::filling : Block::settled; }
 
+Verdict on(JobRecord& record, const ReserveBlock& event) {
+  if (record.revision != event.revision || record.state != State::starting || record.begun) return overtaken;
+  if (record.has_checkpoint || record.filling != 0 || record.loading() || record.erasing()) return overtaken;
+  if (record.reserved()) return needless;
+  set_block(record, Block::held);
+  return accepted;
+}
+
 Verdict on(JobRecord& record, const BeginJob& event) {
   using Start = BeginJob::Start;
   if (record.revision != event.revision || record.state != State::starting || record.begun) return overtaken;
   if (record.loading() && event.start != Start::erase) return overtaken;
+  if (record.reserved()) set_block(record, Block::settled);
   if (event.start == Start::erase) erase(record);
   if (event.start == Start::accept_loss) accept_loss(record);
   if (record.contents == Contents::kept) return overtaken;

@@ -31,6 +31,12 @@ struct BeginRun {
   Duration max_lost = Cadence{}.max_lost;
 };
 
+/// The run is to replace a block that has no checkpoint with a copy. Others may not write until it has begun
+/// its job or ended, so that it can make sure that the block is empty.
+struct ReserveBlock {
+  std::uint64_t revision = 0;
+};
+
 /// A copy that is to be loaded.
 struct Filling {
   std::uint32_t number = 0;
@@ -284,7 +290,7 @@ struct Event
                    ReplaceStraggler, WithdrawNodes, RemoveHost, EndRun, Abandon, AskToStop, NoteInput,
                    NoteUnattached, NoteChange, NoteMove, HoldBlock, OrderRestore, ConcludeRestore, CloseBlock,
                    ReopenBlock, Commit, OrderLoneRestore, Rewound, AcceptLoss, PinCheckpoint, PinForArchive,
-                   Unpin, FenceLoader, BeginLoad, CancelLoad, NoteNames, UndoLoad> {
+                   Unpin, FenceLoader, BeginLoad, CancelLoad, NoteNames, UndoLoad, ReserveBlock> {
   using variant::variant;
 };
 

@@ -14,4 +14,7 @@ inline constexpr std::uint64_t objection_page = 59;
 inline constexpr std::uint64_t archive_task_page = 60;
 inline constexpr std::uint64_t archive_reports_page = 61;
 
+/// In `objection_page`, after the objections. See dump/later_writes.h.
+inline constexpr std::uint16_t block_as_left_offset = 16;
+
 }  // namespace fdsm::job

@@ -9,6 +9,7 @@ foreach(class Checks Forks Results Neighbours Mounts Loads Released Clusters Not
   string(TOLOWER ${class} name)
   fdsm_user_test(archive.going_on.${name} test_going_on.py CLASS ${class} PROCESSORS 2)
 endforeach()
+fdsm_user_test(archive.going_on.dropped_hosts test_going_on.py CLASS DroppedHosts PROCESSORS 2)
 fdsm_user_test(archive.deaf_calls test_archive.py CLASS DeafCalls PROCESSORS 1)
 fdsm_user_test(archive.ocean test_archive.py CLASS Ocean SANITIZED)
 fdsm_user_test(archive.every_kill test_archive.py CLASS EveryKill ONLY_WITH Faults TIMEOUT 1800)

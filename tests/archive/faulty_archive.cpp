@@ -6,6 +6,7 @@
 //   .unread  no read of a part's first pages returns
 //   .deadly  a loader that reads pages is killed
 //   .rot  one bit of a part's index changes once it is written
+//   .words  a process waits before it prints the first line of that file, and makes one that ends in .waits
 // The call that $KILL_AT counts kills its process, and a loader's launcher too.
 #include <dlfcn.h>
 #include <sys/stat.h>
@@ -18,14 +19,17 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <fstream>
 #include <string>
 
 namespace {
 
-bool is(const char* ending) {
+std::string file(const char* ending) {
   const char* archive = std::getenv("FAULTY_ARCHIVE");
-  return archive != nullptr && ::access((std::string{archive} + ending).c_str(), F_OK) == 0;
+  return archive != nullptr ? std::string{archive} + ending : "";
 }
+
+bool is(const char* ending) { return ::access(file(ending).c_str(), F_OK) == 0; }
 
 bool reach(const std::string& path) {
   static std::atomic<long> calls;
@@ -44,6 +48,13 @@ bool reach(int fd) {
   std::array<char, PATH_MAX> path{};
   return ::readlink(("/proc/self/fd/" + std::to_string(fd)).c_str(), path.data(), path.size() - 1) > 0 &&
          reach(path.data());
+}
+
+void await_leave_to_print(std::string_view text) {
+  std::string words;
+  if (!std::getline(std::ifstream{file(".words")}, words) || text.find(words) == std::string::npos) return;
+  std::ofstream{file(".waits")} << ::getpid() << '\n';
+  while (is(".words")) ::usleep(10'000);
 }
 
 template <class Function>
@@ -75,6 +86,12 @@ ssize_t pread(int fd, void* to, size_t bytes, off_t at) {
   return next(pread, "pread")(fd, to, bytes, at);
 }
 
+size_t fwrite(const void* from, size_t size, size_t count, FILE* to) {
+  await_leave_to_print({static_cast<const char*>(from), size * count});
+  return next(fwrite, "fwrite")(from, size, count, to);
+}
+
+int fputs(const char* text, FILE* to) { return await_leave_to_print(text), next(fputs, "fputs")(text, to); }
 int fsync(int fd) { return reach(fd), next(fsync, "fsync")(fd); }
 int rename(const char* from, const char* to) noexcept {
   return reach(from), next(rename, "rename")(from, to);

@@ -12,8 +12,8 @@ import numpy
 
 from golden import unpack
 from known_issue import known_issue
-from test_archive import ArchiveTest, eventually, flip, steps
-from user import BUILD, FDSM, Background, attempt, cluster, python_on, run
+from test_archive import ArchiveTest, eventually, flip, node_pid, steps
+from user import BUILD, FDSM, SOURCE, Background, attempt, cluster, python_on, run
 
 # It adds $ADD in each step up to $LAST, waits for as long as the file "hold" exists, and exits with $STATUS.
 ADDER = """
@@ -74,6 +74,22 @@ class GoingOnTest(ArchiveTest):
     def faulty(self, kind):
         self.fault(kind).touch()
         return {"LD_PRELOAD": next(BUILD.rglob("libtest-faulty-archive.so")), "FAULTY_ARCHIVE": self.archive}
+
+    @contextlib.contextmanager
+    def about_to_say(self, words, *job, **how):
+        """Gives the job, and the id of its process that waits."""
+        self.fault("words").write_text(words)
+        launcher = self.adder(*job, **how, **self.faulty("words"))
+        waits = self.fault("waits")
+        try:
+            eventually(lambda: waits.exists() and waits.read_text(), f"a process was about to say {words}")
+            yield launcher, int(waits.read_text())
+        finally:
+            self.fault("words").unlink()
+
+    def outsider(self, folder, code):
+        with python_on(self.folder / folder, 1, code) as process:
+            return process.finish()
 
     def load(self, folder, total):
         numpy.save("total.npy", numpy.array([total]))
@@ -250,6 +266,40 @@ class Loads(GoingOnTest):
             for options in ["--continue"], ["--from", 1]:
                 self.assert_turned_away("written outside any job", folder, 2, *options)
 
+    def test_nor_does_it_erase_a_write_that_comes_after_the_block_was_found_empty(self):
+        self.assert_adds(1, "first", 1)
+        with cluster(self.folder / "up", 5, "4M"):
+            for folder in "up", "new":
+                with self.about_to_say("resuming", folder, 1, "--from", 1) as (job, _):
+                    self.assertIn("only read", self.outsider(folder, "block.write(1 << 20, b'survey')")[1])
+                self.assertEqual(steps("total", job.finish()[1]), [1], job.output)
+                self.fault("waits").unlink()
+
+    def test_a_loader_that_is_killed_after_its_checkpoint_loads_no_second_copy_over_it(self):
+        clear = "block.write(1 << 20, bytes([step == 1])); block.checkpoint(step)"
+        for last in 1, 2:
+            self.assert_adds(last, "first", last, "--continue", AT_THE_END=clear)
+        flip(self.file_of(2, "part-0000"))
+        how = {"AT_THE_END": "print('far', block.read(1 << 20, 1)[0])"}
+        with self.about_to_say("loaded step 1", "second", 0, "--continue", **how) as (job, loader):
+            flip(self.file_of(2, "part-0000"))
+            os.kill(loader, signal.SIGKILL)
+        output = job.finish()[1]
+        self.assertIn(steps("begins", output) + steps("far", output), ([1, 1], [2, 0]), output)
+
+    def test_a_program_that_was_attached_before_reads_nothing_while_a_copy_is_loaded(self):
+        self.assert_adds(1, "first", 1)
+        read = "block.read(0, 8); print('ready')\nwhile not os.path.exists('go'): time.sleep(0.02)\n"
+        with cluster(self.folder / "second", 5, "4M") as folder:
+            with python_on(folder, 1, f"import time; {read}block.read(0, 8)") as reader:
+                reader.await_line("ready")
+                flip(self.file_of(1, "part-0000"))
+                with self.about_to_say("is damaged", folder, 1, "--continue") as (job, _):
+                    Path("go").touch()
+                    reader.finish()
+                job.finish()
+        self.assertIn("is under way", reader.output)
+
     def test_only_an_image_or_the_load_itself_opens_a_block_that_is_half_loaded(self):
         widen = "block.array('wide', 2048, 'i8')[:] = 1; block.checkpoint(1)"
         self.assert_adds(1, "first", 1, AT_THE_END=widen)
@@ -276,6 +326,25 @@ class Loads(GoingOnTest):
         self.assert_adds(2, "second", 2, "--continue")
         output = self.assert_adds(2, "third", 2, "--continue", AT_THE_END=take)
         self.assertEqual(steps("repairs", output), [7])
+
+    def test_so_does_an_image_of_the_block_or_of_a_checkpoint(self):
+        with cluster(self.folder / "first", 5, "4M") as folder:
+            for lock in 7, 8:
+                self.outsider(folder, f"with block.lock({lock}): os._exit(1)")
+            run(FDSM, "dump", "--dir", folder, "block")
+            self.assertEqual(self.outsider(folder, "with block.lock(8, lambda: 0): pass"), (0, ""))
+            run(FDSM, "dump", "--dir", folder, "mended")
+            job = self.held(folder, 1, archive=False)
+            run(FDSM, "dump", "--dir", folder, "checkpoint")
+            Path("hold").unlink()
+            job.finish()
+            run(FDSM, "dump", "--dir", folder, "--restore", "restored")
+        take = "for lock in 7, 8, 9:\n with block.lock(lock, lambda: print('repairs', lock)): pass"
+        for image, broken in {"block": [7, 8], "mended": [7], "checkpoint": [7], "restored": [7]}.items():
+            with cluster(self.folder / f"of-{image}", 5, "4M") as folder:
+                run(FDSM, "load", "--dir", folder, image)
+                output = self.assert_adds(1, folder, 1, archive=False, AT_THE_END=take)
+            self.assertEqual(steps("repairs", output), broken, image)
 
     def test_a_cluster_in_memory_is_replaced_by_one_in_memory(self):
         self.assert_adds(1, "first", 1, "--durability", "memory")
@@ -375,6 +444,42 @@ class Clusters(OnHosts):
         self.kill(*hosts)
 
 
+class DroppedHosts(OnHosts):
+    """Of eight hosts, the first three are lost after step 2, and the archive has step 1."""
+
+    def setUp(self):
+        super().setUp()
+        self.assertIn("archived step 1", self.output_on(range(8), 1))
+        for host in range(8):
+            file = self.dir_of(host) / "cluster.toml"
+            lines = [line for line in file.read_text().splitlines() if "replace_after" not in line]
+            file.write_text("\n".join(['replace_after = "2s"', *lines]))
+        Path("hold").touch()
+        self.hosts = self.on(range(8), 2, "--continue")
+        self.hosts[0].await_line("total")
+
+    def test_a_cluster_that_has_replaced_them_is_not_set_aside(self):
+        for host in range(3):
+            node = node_pid(self.dir_of(host), host)
+            self.hosts[host].process.kill()
+            eventually(lambda: node not in self.survivors(), "its node had gone")
+            run(FDSM, "status", "--dir", self.dir_of(6), "--wait", 100)
+        self.kill(*self.hosts)
+        line = range(3, 8), 2, "--continue"
+        self.list_only(line[0])
+        left = self.on(*line)
+        left[0].await_line("`fdsm cluster forget`")
+        for host in line[0]:
+            run(FDSM, "cluster", "forget", 0, 1, 2, "--yes", "--dir", self.dir_of(host))
+        Path("hold").touch()
+        self.kill(*left)
+        self.assertIn("begins 2", self.output_on(*line))
+
+    def test_one_that_has_lost_them_at_once_gives_way_to_the_archive_on_old_and_new_hosts(self):
+        self.kill(*self.hosts)
+        self.assertIn("begins 1", self.output_on(range(3, 10), 2, "--continue"))
+
+
 class Notes(OnHosts):
     def test_old_hosts_do_not_revive_a_run_that_fresh_has_replaced(self):
         old, new, how = [0, 1], [2, 3], {"archive": False}
@@ -394,6 +499,20 @@ class Notes(OnHosts):
         requeued = {"archive": False, "SLURM_RESTART_COUNT": 1}
         self.assert_turned_away("none of its work", "first", 2, "--fresh", SLURM_JOB_ID=7, **requeued)
         self.assert_adds(2, "first", 2, "--fresh", SLURM_JOB_ID=8, **requeued)
+
+    def test_nor_does_a_job_that_had_the_array_index_of_the_one_that_submitted_it(self):
+        os.mkdir("bin")
+        for name in "squeue", "scontrol":
+            Path("bin", name).symlink_to(SOURCE / "tests" / "launch" / "slurm_control")
+        slurm = {"archive": False, "SLURM_CLUSTER_NAME": "a", "PATH": f"bin:{os.environ['PATH']}"}
+        line = "first", 1, "--continue"
+        Path("job").write_text("JobState=RUNNING")
+        self.assert_adds(1, *line, **slurm, SLURM_JOB_ID=7, SLURM_ARRAY_TASK_ID=3)
+        shutil.rmtree("first")
+        for index in "", 4:
+            self.assert_turned_away("none of its", *line, **slurm, SLURM_JOB_ID=8, SLURM_ARRAY_TASK_ID=index)
+        Path("job").write_text("JobState=RUNNING ArrayTaskId=4")
+        self.assert_adds(1, *line, **slurm, SLURM_JOB_ID=9, SLURM_ARRAY_TASK_ID=4)
 
     def test_nor_does_a_branch_that_has_no_archive_of_its_own(self):
         self.assert_adds(1, "first", 1)
@@ -419,31 +538,6 @@ class Notes(OnHosts):
 
 
 class Open(OnHosts):
-    def test_an_image_remembers_which_lock_holders_have_died(self):
-        with cluster(self.folder / "first", 5, "4M") as folder:
-            with python_on(folder, 1, "import os\nwith block.lock(7): os._exit(1)") as holder:
-                holder.finish()
-            run(FDSM, "dump", "--dir", folder, "image")
-        with cluster(self.folder / "second", 5, "4M") as folder:
-            run(FDSM, "load", "--dir", folder, "image")
-        how = {"archive": False, "AT_THE_END": "with block.lock(7, lambda: print('repairs')): pass"}
-        original, loaded = (self.assert_adds(1, folder, 1, **how) for folder in ("first", "second"))
-        self.assertIn("repairs", original)
-        with known_issue("image-forgets-holder-death"):
-            self.assertIn("repairs", loaded)
-
-    def test_resume_undoes_no_write_from_after_the_job_was_given_up(self):
-        self.assert_adds(1, "first", 1, archive=False)
-        with cluster(self.folder / "first") as folder:
-            with python_on(folder, 1, "block.restore(); block.write(1 << 20, b'survey')") as outsider:
-                self.assertEqual(outsider.finish(), (0, ""))
-            self.adder(folder, 2, "--resume", archive=False, **FINISH).finish()
-            with python_on(folder, 1, "print(block.read(1 << 20, 6))") as reader:
-                status, found = reader.finish()
-        self.assertEqual(status, 0, found)
-        with known_issue("resume-undoes-later-writes"):
-            self.assertIn("survey", found)
-
     def test_blank_hosts_that_share_nothing_with_the_last_do_not_start_over(self):
         self.assertIn("total 1", self.output_on([0, 1], 1, slots=3, archive=False))
         for note in self.folder.glob(".fdsm-*"):

@@ -118,6 +118,7 @@ std::vector<Event> events_for(const World& world) {
     for (const bool same : {false, true}) events.emplace_back(BeginJob{r.revision, start, same});
   }
   events.emplace_back(BeginJob{.revision = r.revision, .start = Start::erase, .filling = {2}});
+  events.emplace_back(ReserveBlock{r.revision});
   events.emplace_back(FallBack{r.attempt, {1}});
   if (r.attempt != 0 && (world.truth.restored || !r.held()) && !r.rewinding)
     for (const bool stops : {false, r.stop == Stop::asked || r.move == Stop::asked})

@@ -154,13 +154,18 @@ class Released(UserTest):
             raise RuntimeError(output)
         return "b'x'" in output
 
-    def test_a_job_that_was_given_up_does_not_undo_a_later_write_unasked(self):
-        job = self.start_written("given-up")
-        self.assertIn("restore would undo that", job("--continue")[1])
+    def assert_resumes_only_after_a_restore(self, job):
+        self.assertIn("has been written since", job("--resume")[1])
         self.assertTrue(self.has_the_byte())
+        run(FDSM, "dump", "--restore", "--dir", self.dir, self.folder / "image")
         status, output = job("--resume")
         self.assertEqual(status, 0, output)
         self.assertIn("begins at step 1", output)
+
+    def test_a_job_that_was_given_up_does_not_undo_a_later_write_unasked(self):
+        job = self.start_written("given-up")
+        self.assertIn("restore would undo that", job("--continue")[1])
+        self.assert_resumes_only_after_a_restore(job)
 
     def test_nor_does_one_that_the_fourth_would_have_resumed_until_the_first_write(self):
         (self.folder / "job.py").write_text(FAILS_ONCE)
@@ -169,13 +174,11 @@ class Released(UserTest):
             self.assertEqual(writer.finish(), (0, ""))
         job, program = [FDSM, "run", "-n", 1, "--dir", self.dir], ["--", "/usr/bin/python3", "job.py"]
         self.assertIn("Add --resume", attempt(*job, "--continue", *program, cwd=self.folder)[1])
-        self.assertTrue(self.has_the_byte())
-        self.assertIn("begins at step 1", run(*job, "--resume", *program, cwd=self.folder))
+        self.assert_resumes_only_after_a_restore(lambda way: attempt(*job, way, *program, cwd=self.folder))
 
     def test_nor_does_one_that_had_only_failed(self):
         job = self.start_written("failed")
         for options in (), ("--continue",):
             self.assertIn("Add --resume", job(*options)[1])
         run(FDSM, "dump", "--accept-loss", "--dir", self.dir, self.folder / "image")  # It had lent.
-        self.assertTrue(self.has_the_byte())
-        self.assertIn("begins at step 1", job("--resume")[1])
+        self.assert_resumes_only_after_a_restore(job)

@@ -105,6 +105,12 @@ print("total %d" % words[0])
                     if writes:
                         self.assert_done(self.outsider(f"block.map()[{FAR}] = 1; block.sync()"))
                     self.assert_refused(self.job(HALF_A_STEP), "its restore would undo that")
+                    for verb in "down", "up":
+                        run(FDSM, "cluster", verb, "--dir", self.dir)
+                    if writes:
+                        self.assert_refused(self.job(HALF_A_STEP, "--resume"), "has been written since")
+                        self.assertEqual(self.outsider(f"print(block.map()[{FAR}])"), (0, "1\n"))
+                        self.assert_done(self.dump("--restore"))
                     self.assert_done(self.job(HALF_A_STEP, "--resume"))
 
     def test_so_does_a_command_that_took_it_over_and_failed_before_its_restore(self):

@@ -1,8 +1,19 @@
-# Four ways of going on that are still open
+# Two ways of going on that cannot be told from sound ones
 
-Each has a test that is expected to fail. No fix was built for any.
+Each has a test that is expected to fail. In each, two histories give the deciding processes the same inputs, and the manual promises the opposite outcomes.
 
-- **`strange-hosts-start-over`:** Blank hosts from a host file, with no archive and no folder in common with the last ones, see exactly what a first start sees. Refusing `--continue` there would refuse first starts that the manual allows, and every systemd unit.
-- **`resume-undoes-later-writes`:** The launcher could refuse `--resume` on a given-up job whose block was written since its checkpoint. But versions do not say who wrote, so that would also refuse a job that was given up with `--accept-loss`, which the manual lets `--resume` take up.
-- **`edited-copy-shares-hosts`:** A copy whose addresses were edited is, to its peers, a node that has a newer host list. Hearing a peer only once the lists agree [was tried](../../each-move-draws-a-number.md).
-- **`image-forgets-holder-death`:** [A copy](copy-forgets-holder-death.md) reads the lock tables of a pinned checkpoint. An image may be of the block as it stands, whose tables no call gives, and its trailer has no place for them.
+## `strange-hosts-start-over`
+
+1. A job has never run. Blank hosts get a host file and `--continue`, or a systemd unit. They must start.
+2. The job has run on other hosts, which have stopped. These blank hosts get the same, and share no folder and no archive with those.
+
+The files, arguments and peers are the same in both, so no rule starts the first and refuses the second. Under Slurm the scheduler chooses the hosts, so there both are refused. With a host file the user has chosen them.
+Nothing is lost: the checkpoint stays on the old hosts, and the new run is whole. The first host says that it starts from the beginning.
+
+## `edited-copy-shares-hosts`
+
+1. A host's disk is put into another machine, and its address is edited in `cluster.toml`. Node 1 has the new file, and node 0 not yet. They must work together.
+2. The cluster's folder is copied, and the same address is edited in the copy. Node 1 runs from the copy, and node 0 from the original.
+
+Both nodes have the same bytes in both histories when they first meet. Only `move` can say which is meant, and the manual asks for a new one. Waiting until the lists agree
+[was built, and taken back](../launching/copy-shares-a-host.md), because it stopped clusters of the first kind.

@@ -4,6 +4,7 @@
 
 #include "launch/cluster/moving.h"
 #include "launch/cluster/replacement.h"
+#include "launch/cluster/shard_loss.h"
 
 namespace fdsm::launch {
 namespace {
@@ -95,7 +96,11 @@ Result<std::shared_ptr<FolderClaim>> claim_for_listed_hosts(const ClusterFolder&
     if (*made) return claim;
   }
   if (is_outdated(folder, *config)) return nullptr;
-  if (const HostConfig* stranger = first_missing(listed, config->hosts)) {
+  // New hosts wait while the cluster finds out whether it is lost.
+  const std::set<std::string> dropped = Replacement{folder, options}.dropped_hosts(*config, listed);
+  const bool may_be_lost =
+      dropped.size() > keeper_count - quorum || (!dropped.empty() && costs_a_shard(*config, dropped));
+  if (const HostConfig* stranger = may_be_lost ? nullptr : first_missing(listed, config->hosts)) {
     return fail(
         fmt::format("{} is not a host of the cluster in {}. `fdsm cluster add` adds it; a cluster moves to "
                     "other hosts by "

@@ -127,6 +127,7 @@ class Founding {
       : site_(site),
         invitation_(invitation),
         formatted_(formatted),
+        may_start_over_(options.may_start_over && !options.slurm),
         key_(key),
         deadline_(boot_time() + options.patience),
         origin_{options.slurm ? digest_of({slurm::step()}) : 0, options.job,
@@ -307,7 +308,9 @@ class Founding {
       const NodeId host = others_[probes_++ % others_.size()];
       if (reported_.contains(host)) continue;
       if (!Line{}.connect(config_.hosts[raw(host)].address, config_.hosts[raw(host)].port)) break;
-      const auto seen = running_cluster(site_, key_);
+      auto seen = running_cluster(site_, key_);
+      // They may be finding out whether their cluster is lost.
+      if (!seen && may_start_over_) seen = Sighting{.doubt = seen.error().message};
       FDSM_TRY(seen);
       doubt_ = seen->doubt.empty() ? "" : "; " + seen->doubt;
       if (seen->cluster && !formatted_)
@@ -346,6 +349,7 @@ class Founding {
   const ClusterConfig& config_ = site_.config;
   NodeId self_ = site_.host();
   bool formatted_;
+  bool may_start_over_;
   const ClusterKey& key_;
   Time deadline_;
   Origin origin_;

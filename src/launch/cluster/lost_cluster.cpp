@@ -54,20 +54,33 @@ std::set<std::string> blank_hosts(const ClusterConfig& config, const Order& orde
   return blank;
 }
 
-/// Fewer blank hosts join the cluster, which then knows better than any note what it has lost.
-bool waits_in_vain(const ClusterConfig& config, const Order& order, const std::vector<NodeId>& missing) {
-  const auto has_note = [&](NodeId node) { return is_there(blank_note(address_of(config, node), order)); };
-  if (missing.size() <= keeper_count - quorum || !std::ranges::all_of(missing, has_note)) return false;
-  const std::set<std::string> blank = blank_hosts(config, order);
-  return std::ranges::all_of(missing,
-                             [&](NodeId node) { return blank.contains(address_of(config, node)); }) &&
-         are_most_hosts(config, blank) && costs_a_shard(config, blank);
+/// The hosts that are blank or no longer listed, if all those nodes are theirs. Otherwise none.
+std::set<std::string> gone_with(const std::vector<NodeId>& nodes, const Site& site, const Order& order) {
+  const auto may_be_gone = [&](NodeId node) {
+    const std::string address = address_of(site.config, node);
+    return site.unlisted.contains(address) || is_there(blank_note(address, order));
+  };
+  if (nodes.empty() || !std::ranges::all_of(nodes, may_be_gone)) return {};
+  std::set<std::string> gone = blank_hosts(site.config, order);
+  gone.insert(site.unlisted.begin(), site.unlisted.end());
+  if (!std::ranges::all_of(nodes, [&](NodeId node) { return gone.contains(address_of(site.config, node)); }))
+    return {};
+  return gone;
 }
 
-bool find_lost(const ClusterConfig& config, const Order& order, const Obstacle& obstacle) {
+bool waits_in_vain(const Site& site, const Order& order, const Obstacle& obstacle) {
+  if (!site.unlisted.empty()) return !gone_with(obstacle.stranded, site, order).empty();
+  if (obstacle.missing.size() <= keeper_count - quorum) return false;
+  // Fewer blank hosts join the cluster, which then knows better than any note what it has lost.
+  const std::set<std::string> blank = gone_with(obstacle.missing, site, order);
+  return are_most_hosts(site.config, blank) && costs_a_shard(site.config, blank);
+}
+
+bool find_lost(const Site& site, const Order& order, const Obstacle& obstacle) {
+  const ClusterConfig& config = site.config;
   const bool alone = nodes_beside(config, NodeId{}).size() == config.hosts.size();
   const bool noted = is_there(lost_note(config, order));
-  if (!noted && !obstacle.data_gone && !waits_in_vain(config, order, obstacle.missing)) return false;
+  if (!noted && !obstacle.data_gone && !waits_in_vain(site, order, obstacle)) return false;
   Order now = order;
   now.archived = look_into(order.archive);
   return can_go_on_from_archive(now) && (noted || alone || write_private_file(lost_note(config, order), ""));
@@ -150,8 +163,8 @@ Result<> LossWatch::check(const Obstacle& obstacle) {
   if (!asking_.valid() && held_up_since_ != never &&
       now - std::max(held_up_since_, asked_at_) > between_looks_at_notes) {
     asked_at_ = now;
-    asking_ = archive::run_aside(
-        [config = site_.config, order = order_, obstacle] { return find_lost(config, order, obstacle); });
+    asking_ = archive::run_aside([site = Site{.config = site_.config, .unlisted = site_.unlisted},
+                                  order = order_, obstacle] { return find_lost(site, order, obstacle); });
   }
   if (!asking_.valid() || !archive::ends_within(asking_, {}) || !asking_.get()) return {};
   return fail(Error{"three keepers of some pages have lost their data", cluster_is_lost});

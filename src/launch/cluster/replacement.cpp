@@ -51,15 +51,10 @@ Replacement::Replacement(const ClusterFolder& folder, const SiteOptions& options
 
 Replacement::Need Replacement::need(const ClusterConfig& config,
                                     const std::vector<HostConfig>& listed) const {
-  std::set<std::string> gone = unlisted_hosts(config, listed);
+  if (const auto dropped = dropped_hosts(config, listed); !dropped.empty())
+    return leaves_no_quorum(config, dropped) ? Need::new_cluster : Need::none;
+  const std::set<std::string> gone = unlisted_hosts(config, listed);
   const bool may_start_over = options_.may_start_over && !is_among(gone, folder_, config);
-  if (!options_.slurm && may_start_over && is_on_own_disks(config)) {
-    // A host file need not have the hosts that were added later.
-    ClusterConfig expected = config;
-    expected.hosts.resize(nodes_from_lists(folder_, config));
-    gone = unlisted_hosts(expected, listed);
-    return !gone.empty() && costs_a_shard(config, gone) ? Need::new_cluster : Need::none;
-  }
   if (!applies_to(config)) return Need::none;
   if (may_start_over && is_left_over(config)) return Need::new_cluster;
   if (read_own_file(next_note(config))) return Need::next_hosts;
@@ -71,6 +66,17 @@ Replacement::Need Replacement::need(const ClusterConfig& config,
     return Need::next_hosts;
   }
   return first_missing(listed, config.hosts) != nullptr ? Need::next_hosts : Need::none;
+}
+
+std::set<std::string> Replacement::dropped_hosts(const ClusterConfig& config,
+                                                 const std::vector<HostConfig>& listed) const {
+  if (options_.slurm || !options_.may_start_over || !is_on_own_disks(config) ||
+      is_among(unlisted_hosts(config, listed), folder_, config))
+    return {};
+  // A host file need not have the hosts that were added later.
+  ClusterConfig expected = config;
+  expected.hosts.resize(nodes_from_lists(folder_, config));
+  return unlisted_hosts(expected, listed);
 }
 
 Result<ClusterConfig> Replacement::next(const ClusterConfig& config,

@@ -14,6 +14,10 @@ class Replacement {
   // For a host whose folder holds a cluster.
   enum class Need : std::uint8_t { none, next_hosts, new_cluster };
   [[nodiscard]] Need need(const ClusterConfig& config, const std::vector<HostConfig>& listed) const;
+  /// Those that a host file no longer lists, if their data is on their own disks and the job could go on from
+  /// an archive. Only the running cluster knows whether it has lost a shard with them.
+  [[nodiscard]] std::set<std::string> dropped_hosts(const ClusterConfig& config,
+                                                    const std::vector<HostConfig>& listed) const;
   /// The description after `config`. The first host to ask decides, so it may be for an earlier allocation.
   [[nodiscard]] Result<ClusterConfig> next(const ClusterConfig& config,
                                            const std::vector<HostConfig>& listed) const;

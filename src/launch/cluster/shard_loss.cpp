@@ -19,6 +19,11 @@ bool costs_a_shard(const ClusterConfig& config, const std::set<std::string>& gon
   return false;
 }
 
+bool leaves_no_quorum(const ClusterConfig& config, const std::set<std::string>& gone) {
+  const auto is_left = [&](const HostConfig& node) { return !node.lost && !gone.contains(node.address); };
+  return std::cmp_less(std::ranges::count_if(config.hosts, is_left), quorum);
+}
+
 bool are_most_hosts(const ClusterConfig& config, const std::set<std::string>& gone) {
   return 2 * gone.size() > working_hosts(config).size();
 }

@@ -392,6 +392,7 @@ Result<> open_among_hosts(Site& site, const SiteOptions& options,
   if (described) {
     FDSM_TRY(reopen(site, options));
     FDSM_TRY(plan_anew(site, *listed, options, *key));
+    site.unlisted = Replacement{site.folder, options}.dropped_hosts(site.config, *listed);
   } else {
     const auto config = with_options({.size = options.usual_size, .hosts = *listed}, options);
     FDSM_TRY(config);

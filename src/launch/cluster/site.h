@@ -1,6 +1,8 @@
 // This host's share of a cluster, found or founded as the command line asks.
 #pragma once
 
+#include <set>
+
 #include <optional>
 
 #include "config/config.h"
@@ -55,6 +57,7 @@ struct Site {
   std::vector<HostConfig> described_hosts;
   /// Set if the command starts the nodes of a cluster that exists.
   std::shared_ptr<const FolderClaim> claim;
+  std::set<std::string> unlisted{};  ///< See Replacement::dropped_hosts().
 
   /// What this host is called in the job record.
   [[nodiscard]] NodeId host() const;

@@ -57,6 +57,11 @@ struct Visitors {
   [[nodiscard]] std::uint32_t tries_of(const BatchJob& job) const { return batch_job == job.id ? tries : 0; }
 };
 
+std::string name_of_job(const Order& order, const std::string& index) {
+  return fmt::format("{:016x}",
+                     digest_of({std::to_string(digest_of(order.command)), working_folder() + index}));
+}
+
 fs::path part_note(const Site& site) {
   return site.folder.root / fmt::format("launcher-{}.job", raw(site.host()));
 }
@@ -73,31 +78,39 @@ Whereabouts::Whereabouts(const SiteOptions& options, const Order& order)
     : order_(order), listed_(options.many_hosts()), slurm_(options.slurm) {
   if (options.dir.empty() || (!listed_ && order.batch_job.id == 0)) return;
   place_ = notes_folder(options);
-  job_ = fmt::format("{:016x}", digest_of({std::to_string(digest_of(order.command)),
-                                           working_folder() + order.batch_job.array_index}));
+  indices_ = {order.batch_job.array_index};
+  if (order.batch_job.index_is_inherited) indices_.emplace_back();
+  job_ = name_of_job(order, indices_.front());
   name_ = plain_path(options.dir).filename();
 }
 
-std::array<fs::path, 2> Whereabouts::hosts_notes(const Site& site) const {
-  return {path_of("unfinished", digest_of({job_, site.path_on_any_host()})),
-          path_of("unfinished", digest_of({job_, name_}))};
+std::array<fs::path, 2> Whereabouts::hosts_notes(const Site& site, const std::string& index) const {
+  const std::string job = name_of_job(order_, index);
+  return {path_of("unfinished", digest_of({job, site.path_on_any_host()})),
+          path_of("unfinished", digest_of({job, name_}))};
+}
+
+std::string Whereabouts::text_of_hosts_notes(const Site& site) const {
+  return fmt::format("{} {}\n{}", order_.batch_job.id, founders_of(site.config), site.folder.root.string());
 }
 
 void Whereabouts::note_hosts(const Site& site) const {
   if (place_.empty()) return;
   const bool on_own_disks = site.config.durability == Durability::disk && !is_shared(site);
-  const std::string text =
-      fmt::format("{} {}\n{}", order_.batch_job.id, founders_of(site.config), site.folder.root.string());
-  for (const Path& note : hosts_notes(site)) {
-    if (!on_own_disks) remove_note(note);
-    if (on_own_disks && read_note(note) != text) write_note(note, text);
+  const std::string text = text_of_hosts_notes(site);
+  for (const std::string& index : indices_) {
+    for (const Path& note : hosts_notes(site, index)) {
+      if (!on_own_disks) remove_note(note);
+      if (on_own_disks && read_note(note) != text) write_note(note, text);
+    }
+    const Path last = last_run_note(site, index);
+    on_own_disks ? LastRun{site.config.id, hosts_of(site)}.write(last) : remove_note(last);
   }
-  if (!on_own_disks) return remove_note(last_run_note(site));
-  LastRun{site.config.id, hosts_of(site)}.write(last_run_note(site));
 }
 
-fs::path Whereabouts::last_run_note(const Site& site) const {
-  return LastRun::note(place_, digest_of(order_.command) ^ order_.surroundings, site.path_on_any_host());
+fs::path Whereabouts::last_run_note(const Site& site, const std::string& index) const {
+  return LastRun::note(place_, digest_of(order_.command) ^ digest_of_surroundings(index),
+                       site.path_on_any_host());
 }
 
 std::string Whereabouts::hosts_of(const Site& site) const {
@@ -107,36 +120,47 @@ std::string Whereabouts::hosts_of(const Site& site) const {
 }
 
 std::string Whereabouts::later_run(const Site& site) const {
-  const std::optional<LastRun> last = LastRun::read(last_run_note(site));
-  // On the same hosts, only the user can have put another folder in its place.
-  if (!last || last->cluster == site.config.id || last->hosts == hosts_of(site)) return "";
-  return fmt::format(
-      "this job has since run on other hosts, {}, and {} here is left from an earlier run. To continue the "
-      "later one, "
-      "ask for those hosts. To start over, give --fresh in a new submission. To go on with the earlier one, "
-      "remove {}",
-      last->hosts, site.folder.root.string(), last_run_note(site).string());
+  for (const std::string& index : indices_) {
+    const Path note = last_run_note(site, index);
+    const std::optional<LastRun> last = LastRun::read(note);
+    // On the same hosts, only the user can have put another folder in its place.
+    if (!last || last->cluster == site.config.id || last->hosts == hosts_of(site)) continue;
+    return fmt::format(
+        "this job has since run on other hosts, {}, and {} here is left from an earlier run. To continue the "
+        "later one, "
+        "ask for those hosts. To start over, give --fresh in a new submission. To go on with the earlier "
+        "one, "
+        "remove {}",
+        last->hosts, site.folder.root.string(), note.string());
+  }
+  return "";
 }
 
 void Whereabouts::forget_hosts_if_done(const Site& site, const job::JobRecord& record, bool saw_end) const {
-  if (record.last_job.finished || (saw_end && record.begun && !record.has_checkpoint))
-    std::ranges::for_each(hosts_notes(site), remove_note);
+  if (!record.last_job.finished && !(saw_end && record.begun && !record.has_checkpoint)) return;
+  std::ranges::for_each(hosts_notes(site, order_.batch_job.array_index), remove_note);
+  // Under `fdsm join`, only rank zero knows whether it has written these.
+  for (const Path& note : hosts_notes(site, "")) {
+    if (read_note(note) == text_of_hosts_notes(site)) remove_note(note);
+  }
 }
 
 std::optional<Whereabouts::Unfinished> Whereabouts::unfinished(const Site& site) const {
   Unfinished job;
-  const auto notes = hosts_notes(site);
-  for (const Path& path : notes) {
-    std::istringstream note{read_note(path)};
-    std::uint64_t batch_job = 0;
-    std::string hosts, folder;
-    if (!std::getline(note >> batch_job >> hosts >> std::ws, folder, '\0')) continue;
-    const bool requeued = order_.batch_job.requeues != 0 && batch_job == order_.batch_job.id;
-    // A --fresh acts once, however often its batch job is started.
-    if (order_.fresh && !requeued) continue;
-    if (path != notes.front() && !requeued && folder != site.folder.root) continue;
-    if (job.notes.empty()) job = {hosts, folder};
-    job.notes.push_back(path);
+  for (const std::string& index : indices_) {
+    const auto notes = hosts_notes(site, index);
+    for (const Path& path : notes) {
+      std::istringstream note{read_note(path)};
+      std::uint64_t batch_job = 0;
+      std::string hosts, folder;
+      if (!std::getline(note >> batch_job >> hosts >> std::ws, folder, '\0')) continue;
+      const bool requeued = order_.batch_job.requeues != 0 && batch_job == order_.batch_job.id;
+      // A --fresh acts once, however often its batch job is started.
+      if (order_.fresh && !requeued) continue;
+      if (path != notes.front() && !requeued && folder != site.folder.root) continue;
+      if (job.notes.empty()) job = {hosts, folder};
+      job.notes.push_back(path);
+    }
   }
   return job.notes.empty() ? std::nullopt : std::optional{job};
 }

@@ -60,8 +60,9 @@ class Whereabouts {
   [[nodiscard]] Path path_of(std::string_view kind, std::uint64_t id) const;
   [[nodiscard]] Path announcement(const Site& site) const { return path_of("starting", site.config.id); }
   /// One is found by the folder's path. The other needs only its name, since a requeue may change the rest.
-  [[nodiscard]] std::array<Path, 2> hosts_notes(const Site& site) const;
-  [[nodiscard]] Path last_run_note(const Site& site) const;
+  [[nodiscard]] std::array<Path, 2> hosts_notes(const Site& site, const std::string& index) const;
+  [[nodiscard]] std::string text_of_hosts_notes(const Site& site) const;
+  [[nodiscard]] Path last_run_note(const Site& site, const std::string& index) const;
   /// As LastRun names them.
   [[nodiscard]] std::string hosts_of(const Site& site) const;
   [[nodiscard]] Path end_note(const Site& site) const { return path_of("finished", site.config.id); }
@@ -72,7 +73,8 @@ class Whereabouts {
   bool slurm_;
   Path place_;  ///< Empty if no notes are kept.
   std::string job_;
-  std::string name_;  ///< Of the cluster's folder.
+  std::vector<std::string> indices_;  ///< In a job array, under which its work is noted and looked for.
+  std::string name_;                  ///< Of the cluster's folder.
 };
 
 /// This host's own folder says whether it has been part of a job that the plain command cannot follow.

@@ -62,6 +62,7 @@ Tried<std::string> Enlistment::lead() {
   JOB_TRY(repeats);
   Order order = order_;
   JOB_TRY(hear_objection(connection_, record_, order.missing_work, call_timeout_));
+  if (!record_.begun) JOB_TRY(preparation_.complete_findings(connection_, record_, order));
   // What the job's start decides on, such as an erasure, is done in the next round.
   const job::Event next = record_.begun
                               ? job::BeginAttempt{run_, record_.attempt, record_.restore, era->ended}

@@ -297,6 +297,7 @@ Result<int> join_job(JoinOptions options) {
   const auto path = find_program(options.order.command.front());
   FDSM_TRY(path);
   options.order.batch_job = slurm::batch_job();
+  options.order.batch_job.index_is_inherited = place->rank == 0 && slurm::index_is_inherited();
   FDSM_TRY(complete_from_systemd(options.order, options.site));
   options.order.ranks = place->ranks;
   options.order.program_digest = digest_of_program(*path, options.order.command);

@@ -47,6 +47,7 @@ ClusterCheck::ClusterCheck(const Site& site, std::uint32_t ranks, std::size_t po
       deadlock_(site, ranks) {
   share_.parts = static_cast<std::uint32_t>(std::min(askers, site.config.founders / nodes_in_share + 1));
   share_.part = static_cast<std::uint32_t>(position % share_.parts);
+  share_.canvasses = !site.unlisted.empty();
 }
 
 bool ClusterCheck::due(bool busy, bool leads) const {
@@ -87,8 +88,10 @@ Obstacle ClusterCheck::survey(Connection& connection, bool leads) {
             {},
             /*data_gone=*/true};
   if (health->serving < health->shards)
-    return {
-        .what = describe(*health, leads), .missing = health->missing, .data_gone = !health->diskless.empty()};
+    return {.what = describe(*health, leads),
+            .missing = health->missing,
+            .data_gone = !health->diskless.empty(),
+            .stranded = health->stranded};
   if (has_lost_a_page(connection, *health, call_timeout_)) {
     // The job may never use it.
     return {.what = "pages that are damaged on all their keepers; `fdsm status` names them",
@@ -105,6 +108,10 @@ std::string ClusterCheck::describe(const Health& health, bool leads) {
   std::string text = "the cluster to serve";
   const std::string missing = some_of(health.missing, [&](NodeId node) { return site_.config.name(node); });
   if (!missing.empty()) text += ": some pages lack three keepers without " + missing;
+  if (!site_.unlisted.empty()) {
+    text += fmt::format("; no longer listed: {}, which `fdsm cluster forget` declares gone for good",
+                        some_of(std::vector(site_.unlisted.begin(), site_.unlisted.end())));
+  }
   if (troubled_surveys_ < surveys_a_disk_question || troubled_surveys_ % surveys_a_disk_question == 0)
     disk_trouble_ = disk_trouble(health, leads);
   return text + disk_trouble_;

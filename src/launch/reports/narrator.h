@@ -11,8 +11,9 @@ struct Obstacle {
 
   std::string what;  ///< To follow "waiting for". Empty if there is none.
   Kind kind = Kind::given_up_in_time;
-  std::vector<NodeId> missing{};  ///< If the cluster does not serve: the keepers that it lacks.
-  bool data_gone = false;         ///< Three keepers of a shard are known to have lost their disks.
+  std::vector<NodeId> missing{};   ///< If the cluster does not serve: the keepers that it lacks.
+  bool data_gone = false;          ///< Three keepers of a shard are known to have lost their disks.
+  std::vector<NodeId> stranded{};  ///< As in Health.
 };
 
 class Narrator {

@@ -93,6 +93,10 @@ std::string_view array_index() {
   return number_at(other) != 0 ? other : "";
 }
 
+bool index_is_inherited() {
+  return !first_set({"SLURM_ARRAY_TASK_ID"}).empty() && status_at_start() && !status_at_start()->in_array;
+}
+
 std::uint32_t restarts() {
   // Slurm sets this only after a restart. Until then it is that of the job which has submitted ours.
   const std::uint32_t told = number_at(first_set({"SLURM_RESTART_COUNT"}));

@@ -13,6 +13,9 @@ namespace fdsm::launch::slurm {
 [[nodiscard]] std::uint32_t tasks();
 /// Empty outside a job array. Also under the other batch systems whose host files we read.
 [[nodiscard]] std::string_view array_index();
+/// Slurm sets that only in an array, and passes on the submitting job's. The first call may ask the
+/// controller.
+[[nodiscard]] bool index_is_inherited();
 /// How often our job has been requeued. The first call may ask the controller.
 [[nodiscard]] std::uint32_t restarts();
 [[nodiscard]] BatchJob batch_job();
