@@ -48,70 +48,72 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
     blocked_.push_back(id);
   };
   if (synchronises(pending.call)) advisor_.pause(pending.process, meets(pending.call));
-  std::visit(
-      Overloaded{
-          [&](const call::Read& read) { coherence_.demand(read.page).reads.push_back(id); },
-          [&](const call::Wait& wait) {
-            exchange_.wait(pending.process, wait);
-            process.peeks = process.maps && process.attempt != 0;
-            coherence_.demand(wait.page).waiters.push_back({id, wait.offset, wait.value, process.peeks});
-          },
-          [&](const call::Declare& declared) {
-            exchange_.declare(pending.process, declared);
-            finish(id, {});
-          },
-          [&](const call::Beats&) { finish(id, {}); },
-          [&](const call::OpenRefresh& refresh) {
-            std::uint64_t& open = open_refreshes_[{process.rank, refresh.array}];
-            finish(id, {.value = refresh.replaces ? std::exchange(open, refresh.exchange) : open});
-          },
-          [&](const call::Where& where) { coherence_.demand(where.page).locates.push_back(id); },
-          [&](const call::Modify& modify) {
-            if (!may_write(pending.process, modify.page))
-              return finish(id, refusal(std::string{why_not(BlockUse::write, context_.era.exclusive % 2 == 1
-                                                                                 ? Block::held
-                                                                                 : context_.era.block.now)}));
-            if (locks_.holds_any(pending.process, LockSpace::program))
-              sections_.note_write(pending.process, modify.page);
-            after_stores();
-          },
-          [&](const call::Sync& sync) {
-            after_stores();
-            families_.rank_begins_sync(pending.process, id);
-            if (sync.whole_node) pending.mark = coherence_.frames().save_all();
-          },
-          [&](const call::Lock& lock) { locks_.acquire(pending.process, id, lock); },
-          [&](const call::Unlock& unlock) {
-            const auto holder = holder_of(pending.process, unlock.name);
-            if (!holder) return finish(id, {Outcome::invalid});
-            if (unlock.broken) locks_.mark_broken(*holder, unlock.name);
-            if (unlock.unused) return blocked_.push_back(id);
-            if (process.maps) sections_.note_stores(pending.process);
-            after_stores();
-          },
-          [&](call::Barrier& barrier) {
-            advisor_.reach_barrier(pending.process, barrier.site);
-            reach_barrier(id, pending.process, std::move(barrier));
-          },
-          [&](const call::Checkpoint& made) { reach_checkpoint(id, pending.process, made); },
-          [&](const call::Step&) { reach_step(id, pending.process); },
-          [&](const call::AwaitCommit&) { blocked_.push_back(id); },
-          [&](const call::ReadPinned& read) { recollection_.start(id, read); },
-          [&](const call::Restore& restore) { inquiries_.start(id, restore); },
-          [&](const call::Survey& survey) { inquiries_.start(id, survey); },
-          [&](const call::Spread& spread) { inquiries_.start(id, spread); },
-          [&](const call::Flush& flush) { flushes_.start(id, flush); },
-          [&](const call::Stocktake& stocktake) { stocktaking_.start(id, stocktake); },
-          [&](const call::Keeps& keeps) {
-            if (process.attempt == context_.attempt) custody_.note(process.rank, pending.process, keeps);
-            finish(id, {});
-          },
-          [&](const call::Patience& patience) {
-            process.patient = patience.as_the_job;
-            finish(id, {});
-          },
-      },
-      pending.call);
+  std::visit(Overloaded{
+                 [&](const call::Read& read) { coherence_.demand(read.page).reads.push_back(id); },
+                 [&](const call::Wait& wait) {
+                   exchange_.wait(pending.process, wait);
+                   process.peeks = process.maps && process.attempt != 0;
+                   coherence_.demand(wait.page).waiters.push_back(
+                       {id, wait.offset, wait.value, process.peeks, wait.is_signed});
+                 },
+                 [&](const call::Declare& declared) {
+                   exchange_.declare(pending.process, declared);
+                   finish(id, {});
+                 },
+                 [&](const call::Beats&) { finish(id, {}); },
+                 [&](const call::OpenRefresh& refresh) {
+                   std::uint64_t& open = open_refreshes_[{process.rank, refresh.array}];
+                   finish(id, {.value = refresh.replaces ? std::exchange(open, refresh.exchange) : open});
+                 },
+                 [&](const call::Where& where) { coherence_.demand(where.page).locates.push_back(id); },
+                 [&](const call::Modify& modify) {
+                   if (!may_write(pending.process, modify.page))
+                     return finish(
+                         id, refusal(std::string{why_not(BlockUse::write, context_.era.exclusive % 2 == 1
+                                                                              ? Block::held
+                                                                              : context_.era.block.now)}));
+                   if (locks_.holds_any(pending.process, LockSpace::program))
+                     sections_.note_write(pending.process, modify.page);
+                   after_stores();
+                 },
+                 [&](const call::Sync& sync) {
+                   after_stores();
+                   families_.rank_begins_sync(pending.process, id);
+                   if (sync.whole_node) pending.mark = coherence_.frames().save_all();
+                 },
+                 [&](const call::Lock& lock) { locks_.acquire(pending.process, id, lock); },
+                 [&](const call::Unlock& unlock) {
+                   const auto holder = holder_of(pending.process, unlock.name);
+                   if (!holder) return finish(id, {Outcome::invalid});
+                   if (unlock.broken) locks_.mark_broken(*holder, unlock.name);
+                   if (unlock.unused) return blocked_.push_back(id);
+                   if (process.maps) sections_.note_stores(pending.process);
+                   after_stores();
+                 },
+                 [&](call::Barrier& barrier) {
+                   advisor_.reach_barrier(pending.process, barrier.site);
+                   reach_barrier(id, pending.process, std::move(barrier));
+                 },
+                 [&](const call::Checkpoint& made) { reach_checkpoint(id, pending.process, made); },
+                 [&](const call::Step&) { reach_step(id, pending.process); },
+                 [&](const call::AwaitCommit&) { blocked_.push_back(id); },
+                 [&](const call::ReadPinned& read) { recollection_.start(id, read); },
+                 [&](const call::Restore& restore) { inquiries_.start(id, restore); },
+                 [&](const call::Survey& survey) { inquiries_.start(id, survey); },
+                 [&](const call::Spread& spread) { inquiries_.start(id, spread); },
+                 [&](const call::Flush& flush) { flushes_.start(id, flush); },
+                 [&](const call::Stocktake& stocktake) { stocktaking_.start(id, stocktake); },
+                 [&](const call::Keeps& keeps) {
+                   if (process.attempt == context_.attempt)
+                     custody_.note(process.rank, pending.process, keeps);
+                   finish(id, {});
+                 },
+                 [&](const call::Patience& patience) {
+                   process.patient = patience.as_the_job;
+                   finish(id, {});
+                 },
+             },
+             pending.call);
 }
 
 CallId Processes::make(Call call, std::optional<Answer>& answer) {

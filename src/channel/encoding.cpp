@@ -123,6 +123,7 @@ Request encode_call(const Call& call, Channel::Payload& payload) {
                         },
                         [&](const call::Wait& wait) {
                           return Request{.kind = Kind::wait,
+                                         .variety = static_cast<std::uint8_t>(wait.is_signed),
                                          .offset = wait.offset,
                                          .length = wait.site,
                                          .page = wait.page,
@@ -149,7 +150,7 @@ Result<Call> decode_call(const Request& request, const Channel::Payload& payload
   if (request.kind == Kind::read) return call::Read{request.page};
   if (request.kind == Kind::modify) return decode_modify(request, payload);
   FDSM_TRY(check_word(request));
-  return call::Wait{request.page, request.offset, request.value, request.length};
+  return call::Wait{request.page, request.offset, request.value, request.length, request.variety != 0};
 }
 
 Reply encode_answer(const Request& request, const Answer& answer, Channel::Payload& payload) {

@@ -199,7 +199,8 @@ int apply_atomic(fdsm_t* dsm, std::uint64_t offset, Operation::Kind kind, std::u
   });
 }
 
-int wait_at_least(Attachment& self, const Piece& word, std::uint64_t value) {
+int wait_at_least(Attachment& self, const Piece& word, std::uint64_t value, bool is_signed) {
+  call::Wait wait{.page = word.page, .offset = word.offset, .value = value, .is_signed = is_signed};
   // The last of its neighbours to arrive finds all their words ready. Its node must still hear of the
   // round, or it would not send them what they are waiting for.
   const auto now = self.link->peek(word.page, word.offset);
@@ -208,49 +209,26 @@ int wait_at_least(Attachment& self, const Piece& word, std::uint64_t value) {
     if (const Direct::Turn direct = self.direct()) direct->leave();
     return FDSM_OK;
   };
-  if (now && (*now > value || (*now == value && self.last_awaited == value))) return over();
-  const std::uint32_t site = call_site();
+  if (now && wait.ends_at(*now) && (*now != value || self.last_awaited == value)) return over();
+  wait.site = call_site();
   const bool first = self.last_awaited.exchange(value) != value;
-  if (const Direct::Turn direct = self.direct();
-      direct && direct->wait({word.page, word.offset, value, site}))
-    return FDSM_OK;
+  if (const Direct::Turn direct = self.direct(); direct && direct->wait(wait)) return FDSM_OK;
   if (first) self.link->about_to_meet();
-  const Outcome outcome =
-      Caller{*self.link, {}}
-          .ask({.kind = Kind::wait, .offset = word.offset, .length = site, .page = word.page, .value = value})
-          .outcome;
+  const Outcome outcome = Caller{*self.link, {}}
+                              .ask({.kind = Kind::wait,
+                                    .variety = static_cast<std::uint8_t>(is_signed),
+                                    .offset = word.offset,
+                                    .length = wait.site,
+                                    .page = word.page,
+                                    .value = value})
+                              .outcome;
   return outcome == Outcome::ok ? over() : raw(outcome);
-}
-
-/// Where that takes no waiting. A read of a page that is lent would cost a save, and a load has no timeout.
-std::optional<std::uint64_t> word_at_hand(Attachment& self, std::uint64_t offset, const Piece& word,
-                                          bool has_arrived) {
-  if (const Direct::Turn direct = self.direct(); !(has_arrived && direct && direct->imports(word.page)))
-    return self.link->peek(word.page, word.offset);
-  return std::atomic_ref{static_cast<std::uint64_t*>(Mapping::current()->base())[offset / word_size]}.load();
-}
-
-// Nodes compare words without their signs, so this looks again and again while the word is negative.
-int wait_for_signed(Attachment& self, std::uint64_t offset, const Piece& word, std::int64_t value) {
-  const Caller::Whole whole{*self.link, self.timeout()};
-  for (;; std::this_thread::sleep_for(std::chrono::milliseconds{1})) {
-    int code = value > 0 ? wait_at_least(self, word, value) : FDSM_OK;
-    if (code != FDSM_OK) return code;
-    const std::optional<std::uint64_t> at_hand = word_at_hand(self, offset, word, value > 0);
-    auto now = static_cast<std::int64_t>(at_hand.value_or(0));
-    if (!at_hand) code = fdsm_read(&self, offset, &now, sizeof now);
-    if (code != FDSM_OK || now >= value) return code;
-    if (const Outcome standing = Caller{*self.link, {}}.standing(); standing != Outcome::ok)
-      return raw(standing);
-  }
 }
 
 int wait_for_word(fdsm_t* dsm, std::uint64_t offset, std::uint64_t value, bool is_signed) {
   return with_word(dsm, offset, [&](Attachment& self, const Piece& word) -> int {
     return look_in_place(self, {offset, word_size}, [&] {
-      return is_signed || self.views.has_signed_words(word.page)
-                 ? wait_for_signed(self, offset, word, static_cast<std::int64_t>(value))
-                 : wait_at_least(self, word, value);
+      return wait_at_least(self, word, value, is_signed || self.views.has_signed_words(word.page));
     });
   });
 }

@@ -41,7 +41,7 @@ bool LocalWork::serve_readers(Page& page) {
   if (std::exchange(demand.read, false)) frames_.served(page);
 
   const auto reached = [&](const Waiter& waiter) {
-    return frames_.word(page, waiter.offset) >= waiter.value;
+    return waiter.ends_at(frames_.word(page, waiter.offset));
   };
   bool needs_saving = !demand.reads.empty();
   std::erase_if(demand.waiters, [&](const Waiter& waiter) {

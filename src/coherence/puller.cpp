@@ -124,8 +124,9 @@ bool Puller::brings(Page& page) {
   pull->awaited_since = std::min(pull->awaited_since, context_.now);
   const Time due = pull->awaited_since + pause_before_hastening + 2 * context_.distance();
   if (context_.now < due) return table_.wake_at(page, due), true;
+  // Gates have no sign.
   for (const Waiter& waiter : demand.waiters)
-    hasten(*pull, {Gate::Kind::word, waiter.offset, page.id, waiter.value});
+    hasten(*pull, {Gate::Kind::word, waiter.offset, page.id, waiter.ends_at(0) ? 0 : waiter.value});
   return true;
 }
 

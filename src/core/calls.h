@@ -60,6 +60,11 @@ struct Wait {
   std::uint16_t offset = 0;
   std::uint64_t value = 0;
   std::uint32_t site = 0;  ///< As a barrier's.
+  bool is_signed = false;
+
+  [[nodiscard]] bool ends_at(std::uint64_t word) const {
+    return is_signed ? static_cast<std::int64_t>(word) >= static_cast<std::int64_t>(value) : word >= value;
+  }
 };
 /// Tells of a round of waits that the process will make again and again, in that order. It only steers
 /// guesses.

@@ -145,7 +145,7 @@ bool RankExecutor::reached(const call::Wait& wait) {
   if (import->state == Import::State::mapped) {
     const std::optional<std::uint64_t> word = pages_.word(wait.page, wait.offset);
     if (!word || !stands(*import)) return false;
-    if (*word >= wait.value) return true;
+    if (wait.ends_at(*word)) return true;
   }
   want(*import, {beats_.name(), {Gate::Kind::word, wait.offset, wait.page, wait.value}});
   return false;

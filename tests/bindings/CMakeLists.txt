@@ -11,6 +11,7 @@ set_tests_properties(bindings.cxx bindings.cxx_ranks bindings.cxx_unlent PROPERT
 fdsm_user_test(bindings.python test_python.py)
 fdsm_user_test(bindings.failures test_failures.py PROCESSORS 2)
 fdsm_user_test(bindings.multiprocessing test_multiprocessing.py PROCESSORS 1)
+fdsm_user_test(bindings.signed_waits test_signed_waits.py PROCESSORS 1)
 fdsm_user_test(bindings.examples test_examples.py CLASS CxxAndPython)
 fdsm_user_test(tutorial test_tutorial.py)
 fdsm_user_test(bindings.installed test_installed.py CLASS CAndPython)

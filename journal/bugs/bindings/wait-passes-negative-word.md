@@ -8,7 +8,7 @@
 
 **Fix.** Fortran's wait is signed, and so is any wait in the view of a plain `FDSM_INT64` array. The library looks at the word after the node's answer, and again every millisecond while it is negative.
 
-**What a reader of the fix found.** It took any word from zero up for the end, so one that went from -1 to 0 between the two looks ended a wait for 5. The second look now compares with the value. That look was also a load, which waited past the timeout for a page that was out of reach. It is now a read, unless the word is at hand.
+**What a reader of the fix found.** It took any word from zero up for the end, so one that went from -1 to 0 between the two looks ended a wait for 5. The second look now compares with the value. Since then [the node compares](signed-wait-unseen-by-node.md).
 
 **Test.** `bindings.failures` and `bindings.fortran`.
 

@@ -177,7 +177,8 @@ Reply Caller::wait_for_word(const Request& request) {
         },
         [&](const Channel::Payload& payload) { std::memcpy(&word, payload.data(), sizeof word); },
         Pool::common);
-    if (reply.outcome != Outcome::ok || word >= request.value) return reply;
+    const call::Wait wait{.value = request.value, .is_signed = request.variety != 0};
+    if (reply.outcome != Outcome::ok || wait.ends_at(word)) return reply;
   }
 }
 

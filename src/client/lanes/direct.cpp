@@ -119,7 +119,7 @@ bool Direct::wait(call::Wait wait) {
   const auto settled = [&] {
     if (imports(wait.page)) return reached = executor_.reached(wait);
     const std::optional<std::uint64_t> now = link_.peek(wait.page, wait.offset);
-    reached = now && *now >= wait.value;
+    reached = now && wait.ends_at(*now);
     return reached || !is_written_here();
   };
   // Interrupts that come sooner than its patience ends would otherwise keep the node out for good.
