@@ -112,3 +112,13 @@ class SharedTiles(TileTest):
             in_worker(lambda own: own.restore()) if rank == 0 else block.restore()
             steps(tile, 3)
         """)
+
+    def test_a_worker_opens_another_cut_and_then_the_old_one(self):
+        self.turns("""
+            def work(own):
+                wide(own, 8); own.release("w"); wide(own, 1)
+            wide = lambda handle, halo: handle.tile("w", (128, 512), halo=halo, periodic=True)
+            steps(tile := wide(block, 1), 3)
+            in_worker(work)
+            steps(tile, 3)
+        """)

@@ -102,15 +102,18 @@ std::uint64_t Tile::last_exchange() const {
 }
 
 Checked<void> Tile::meet_if_due() {
-  const std::uint64_t now = std::uint64_t{self_.link->channel().arrangement.load().restores} + 1;
+  const Arrangement arrangement = self_.link->channel().arrangement;
+  const std::uint64_t now = std::uint64_t{arrangement.restores} + 1;
   const bool is_first = met_after_ != now;
-  const bool may_be_due = is_first || out_.empty() || word(out_.front(), last_exchange() + 1) == opened_anew;
+  const bool may_be_due = is_first || recuts_ != arrangement.recuts || out_.empty() ||
+                          word(out_.front(), last_exchange() + 1) == opened_anew;
   if (is_first) fetch_ahead();
   if (may_be_due && tiles_.count() > 1 && recall(Memo::met_after) != now) {
     ARRAYS_TRY(agree_on_count());
     recall(Memo::met_after, now);
   }
   met_after_ = now;
+  recuts_ = arrangement.recuts;
   if (is_first) declare_mailboxes();
   return {};
 }

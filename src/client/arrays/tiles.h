@@ -73,6 +73,7 @@ class Tile {
   std::vector<arrays::Runs> wrapped_;  ///< From the tile to its own halos.
 
   std::uint64_t met_after_ = 0;            ///< As this handle last knew it.
+  std::uint32_t recuts_ = 0;               ///< Likewise. Another cut's opening leaves no mark here.
   std::optional<std::uint64_t> finished_;  ///< The last exchange that this handle has seen to its end.
 };
 
