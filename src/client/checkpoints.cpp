@@ -139,7 +139,7 @@ int checkpoint(fdsm_t* dsm, Purpose::Kind kind, std::uint64_t step, Occasion occ
     });
     if (code != FDSM_OK) return code;
     self.steps.note_checkpoint(began);
-    self.private_state.note_checkpoint();
+    self.private_state.note_checkpoint(step);
     return code;
   });
 }

@@ -26,6 +26,7 @@ struct Mpi {
   Question* query_thread = nullptr;
   int (*iprobe)(int, int, Communicator, int*, void*) = nullptr;
   Communicator (*comm_f2c)(int) = nullptr;  ///< Null in MPICH's kin.
+  void* (*win_f2c)(int) = nullptr;          ///< Likewise.
 };
 
 std::optional<Mpi> find_mpi() {
@@ -39,7 +40,8 @@ std::optional<Mpi> find_mpi() {
            find(mpi.finalized, "PMPI_Finalized") && find(mpi.is_thread_main, "PMPI_Is_thread_main") &&
            find(mpi.query_thread, "PMPI_Query_thread") &&
            (object.function("MPIR_Dup_fn") != nullptr ||
-            (object.function("ompi_mpi_init") != nullptr && find(mpi.comm_f2c, "PMPI_Comm_f2c")));
+            (object.function("ompi_mpi_init") != nullptr && find(mpi.comm_f2c, "PMPI_Comm_f2c") &&
+             find(mpi.win_f2c, "PMPI_Win_f2c")));
   });
   return found ? std::optional{mpi} : std::nullopt;
 }
@@ -53,6 +55,18 @@ int ask(Mpi::Question* question) {
 [[maybe_unused]] const bool drives = (Caller::while_ranks_are_awaited(drive_mpi), true);
 
 }  // namespace
+
+bool mpi_may_have_windows() {
+  const std::optional<Mpi> mpi = fork_depth() == 0 ? find_mpi() : std::nullopt;
+  if (!mpi) return true;
+  if (ask(mpi->initialized) == 0 || ask(mpi->finalized) != 0) return false;
+  // Open MPI gives each the lowest free number from 1.
+  constexpr int most_windows = 1000;
+  for (int number = 1; number < most_windows; ++number) {
+    if (mpi->win_f2c == nullptr || mpi->win_f2c(number) != nullptr) return true;
+  }
+  return false;
+}
 
 bool drive_mpi() {
   // A child of fork must use neither the loader nor its parent's MPI.

@@ -52,7 +52,9 @@ int main() try {
   expect(is_refused(), "a vector that has been swapped is refused");
   block.protect("now", now);
   expect(!is_refused(), "its new elements are saved");
-  const std::vector<double> heir = std::move(now);
+  std::vector<std::vector<double>> heirs;
+  heirs.push_back(std::move(now));
+  now.assign(9, 1);
   expect(!is_refused(), "so they are once they have been moved into another vector");
 
   void* cells = std::calloc(100, 1);

@@ -67,6 +67,34 @@ class Neighbours(ScriptTest):
             ranks=3,
         )
 
+    def test_nor_if_ranks_protect_their_names_in_different_orders(self):
+        output = self.job(
+            """
+            halos = numpy.memmap("window", "i8", shape=(3, 3)); step = block.restore()
+            for number in numpy.roll(range(3), rank):
+                time.sleep(0.1 * rank); block.protect(f"halo {number}", halos[number, rank : rank + 1])
+            halos[:, rank - 1] = step + 1; block.barrier()
+            assert (halos == step + 1).all()
+            if step == 0:
+                block.checkpoint(1); die()
+            """,
+            ranks=3,
+        )
+        self.assertIn("restart 1", output)
+
+    def test_ranks_that_begin_a_name_at_different_steps_do_not_wait(self):
+        output = self.job(
+            """
+            halo, first = numpy.memmap("window", "i8", shape=2)[rank : rank + 1], block.restore()
+            for turn in 0, 1:
+                if turn == rank:
+                    block.protect("rain", halo)
+                block.barrier(); first or block.checkpoint(turn + 1)
+            first or die()
+            """
+        )
+        self.assertNotIn("has yet to protect", output)
+
     def test_a_put_from_a_rank_that_lacks_the_name(self):
         output = self.job(
             """

@@ -283,6 +283,10 @@ class Variables(ScriptTest):
             assert all(u == 3)
             u += 1
             assert "has changed" in refusal(block.protect, "u", u)
+            with fdsm.attach() as own:
+                own.protect("v", v := numpy.ones(9)); v += 1; own.checkpoint(4)
+            block.protect("v", v := numpy.zeros(9))
+            assert all(v == 2)
             """,
             ranks=1,
         )

@@ -6,7 +6,7 @@ import contextlib
 import inspect
 import sys
 import traceback
-from collections.abc import Iterable
+from collections.abc import Sequence
 from types import FrameType, FunctionType, MemberDescriptorType, ModuleType
 from typing import Any, cast
 
@@ -18,11 +18,12 @@ from ._modules import file_of, is_installed
 # The id of a function's code or of a container, and a key. It keeps nothing alive.
 Holder = tuple[int, object]
 Place = tuple[int, int]  # An address, and a count of bytes.
-_Items = Iterable[tuple[object, object]]
+_Items = Sequence[tuple[object, object]]
 
+_PLAIN = {bool, int, float, complex, str, bytes, type, FunctionType, np.ufunc}
 _DEEPEST = 3
 _MOST_ITEMS = 1000  # Of one container.
-_MOST_CONTAINERS = 200  # At one depth.
+_MOST_AT_A_DEPTH = 2000
 
 
 def _locals_of(frame: FrameType) -> _Items:
@@ -82,15 +83,16 @@ def find_holders() -> dict[Holder, Place]:
     found: dict[Holder, Place] = {}
     seen = set(level)
     for depth in range(_DEEPEST + 1):
-        level, above = {}, level
+        level, above, room = {}, level, _MOST_AT_A_DEPTH if depth < _DEEPEST else 0
         for container, items in above.items():
             for key, value in items:
                 if issubclass(type(value), np.ndarray):
                     found[container, key if type(key) in (str, int) else id(key)] = place_of(cast(Any, value))
-                elif depth < _DEEPEST and len(level) < _MOST_CONTAINERS and id(value) not in seen:
+                elif room > 0 and type(value) not in _PLAIN and id(value) not in seen:
                     seen.add(id(value))
                     if inner := _items_of(value):
                         level[id(value)] = inner
+                        room -= len(inner)
     return found
 
 

@@ -15,6 +15,7 @@
   An independent tester then showed both missed swaps and refused right programs in Python. It now takes two of three signs: arrays have gone round
   among their holders, the array has left all of them, and the holder is called as the protection is. Other swaps go unseen. Looking at a function's
   variables had also erased names that `exec` had set.
+  In C++ a vector that was moved from and used again had passed for swapped. Its old elements must now be found in a vector within a kilobyte of it.
 - **Test:** `Python.test_buffers_that_are_swapped_must_be_protected_again`, `private_state.moved`.
   `Cxx.test_pointers_that_are_swapped_behind_the_librarys_back` marks the rest as a known issue.
 - **Cost:** In Python each checkpoint and each first protection looks through the variables of the calling functions. A program that swaps without

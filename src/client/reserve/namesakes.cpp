@@ -24,8 +24,8 @@ bool opens_windows(const LoadedObject& object) {
   const auto* const names = object.table<char>(DT_STRTAB);
   const auto opens_one = [&](const ElfW(Rela) & row) {
     const auto& symbol = symbols[ELF64_R_SYM(row.r_info)];
-    constexpr auto calls = std::to_array<std::string_view>(
-        {"mpi_win_create", "mpi_win_allocate", "_gfortran_caf_register", "shmem_init"});
+    constexpr auto calls =
+        std::to_array<std::string_view>({"mpi_win_create", "mpi_win_allocate", "_gfortran_caf_register"});
     return symbol.st_shndx == SHN_UNDEF && std::ranges::any_of(calls, [&](std::string_view call) {
              // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage)
              return ::strncasecmp(names + symbol.st_name, call.data(), call.size()) == 0;
@@ -55,50 +55,69 @@ bool is_shared(std::uintptr_t address) {
   return false;
 }
 
-/// How far that rank is with its value of the same name and step. Empty if it has none to wait for.
-std::optional<Return> return_in(Reserve& reserve, std::uint32_t rank, const RankStore::Entry& own) {
-  const auto store = RankStore::open(reserve, rank);
-  if (!store) return Return::awaited;  // It is writing its table.
-  const RankStore::Entry* theirs = store->value_of(own.name.data());
-  if (theirs == nullptr || theirs->step != own.step || theirs->returned == Return::restored) return {};
-  return Return{theirs->returned};
-}
+enum class Sight : std::uint8_t {
+  not_yet,
+  nothing_to_await,
+  all_are_back,
+  other_name_first,  ///< That rank waits for one which this rank has yet to protect.
+};
 
 /// The lowest rank looks at all others, and those only at the lowest.
-bool await_others(RankStore& store, std::span<const std::uint32_t> ranks, const RankStore::Entry& own) {
+Sight look_at(std::uint32_t rank, const RankStore& store, const RankStore::Entry& own) {
+  const auto other = RankStore::open(store.reserve(), rank);
+  if (!other) return Sight::not_yet;  // It is writing its table.
+  const auto namesake = [](const RankStore& in, const RankStore::Entry& of) {
+    const RankStore::Entry* entry = in.value_of(of.name.data());
+    return entry != nullptr && entry->step == of.step && entry->begun_at == of.begun_at
+               ? Return{entry->returned}
+               : Return::restored;
+  };
+  const Return theirs = namesake(*other, own);
+  if (theirs == Return::gone_on) return Sight::all_are_back;
+  if (theirs == Return::restored || (rank > store.rank() && theirs == Return::waits))
+    return Sight::nothing_to_await;
+  const bool awaits_us = std::ranges::any_of(other->entries(), [&](const RankStore::Entry& entry) {
+    return entry.returned == Return::waits && namesake(store, entry) == Return::awaited;
+  });
+  return awaits_us ? Sight::other_name_first : Sight::not_yet;
+}
+
+Sight await_others(const RankStore& store, std::span<const std::uint32_t> ranks,
+                   const RankStore::Entry& own) {
   const Time until = boot_time() + patience;
   for (const std::uint32_t rank : ranks) {
     while (rank != store.rank()) {
-      const std::optional<Return> theirs = return_in(store.reserve(), rank, own);
-      if (theirs == Return::gone_on) return true;
-      if (!theirs || (rank > store.rank() && theirs == Return::waits)) break;
+      const Sight sight = look_at(rank, store, own);
+      if (sight == Sight::nothing_to_await) break;
+      if (sight != Sight::not_yet) return sight;
       if (boot_time() >= until) {
         say("rank " + std::to_string(store.rank()) + " goes on, though rank " + std::to_string(rank),
             " has yet to protect variable '" + std::string{own.name.data()},
             "' again; that will undo what others have put there");
-        return false;
+        return sight;
       }
       drive_mpi();
       std::this_thread::sleep_for(std::chrono::milliseconds{1});
     }
   }
-  return true;
+  return Sight::all_are_back;
 }
 
 }  // namespace
 
-bool others_may_reach(std::span<const std::byte> memory) {
-  return makes_one_sided_calls() || is_shared(word(memory.data()));
-}
-
-Checked<bool> await_namesakes(RankStore& store, const std::string& name) {
-  const auto ranks = store.reserve().all_ranks();
-  ARRAYS_TRY(ranks);
-  store.entry(name).returned = Return::waits;
-  ARRAYS_TRY(store.write_table());
-  const bool all_came = await_others(store, *ranks, store.entry(name));
-  store.entry(name).returned = Return::gone_on;
-  return all_came;
+Checked<void> Namesakes::await(RankStore& store, const std::string& name, std::span<const std::byte> memory) {
+  if (has_given_up_) return {};
+  if ((makes_one_sided_calls() && mpi_may_have_windows()) || is_shared(word(memory.data())))
+    store.entry(name).returned = Return::waits;
+  for (const RankStore::Entry& entry : store.entries()) {
+    if (entry.returned != Return::waits) continue;
+    const auto ranks = store.write_table().and_then([&] { return store.reserve().all_ranks(); });
+    ARRAYS_TRY(ranks);
+    const Sight sight = has_given_up_ ? Sight::not_yet : await_others(store, *ranks, entry);
+    has_given_up_ = sight == Sight::not_yet;
+    if (sight != Sight::other_name_first) store.entry(entry.name.data()).returned = Return::gone_on;
+  }
+  return {};
 }
 
 }  // namespace fdsm

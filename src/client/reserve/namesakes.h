@@ -7,11 +7,15 @@
 
 namespace fdsm {
 
-/// Whether other processes could reach that memory unasked: the program makes one-sided calls, or shares it.
-[[nodiscard]] bool others_may_reach(std::span<const std::byte> memory);
+/// For one restore.
+class Namesakes {
+ public:
+  /// After the value of `name` has been put back. It waits only if other processes could reach that memory.
+  [[nodiscard]] arrays::Checked<void> await(RankStore& store, const std::string& name,
+                                            std::span<const std::byte> memory);
 
-/// After the value of `name` has been put back. False if it has given up, since some rank protects that name
-/// only later, or waits for this one first.
-[[nodiscard]] arrays::Checked<bool> await_namesakes(RankStore& store, const std::string& name);
+ private:
+  bool has_given_up_ = false;  ///< Some rank protects a name only later, or waits for this one first.
+};
 
 }  // namespace fdsm

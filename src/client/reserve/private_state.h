@@ -43,7 +43,7 @@ class PrivateState {
   /// Whether a restore would find all that intact. It may be called while stores are held back.
   [[nodiscard]] static int check_copies(Attachment& caller, Taken taken);
   /// After any checkpoint that has succeeded.
-  void note_checkpoint();
+  void note_checkpoint(std::uint64_t step);
   /// A rank must not flush old lines into a file that another has just cut.
   [[nodiscard]] int before_restore(Attachment& self);
   [[nodiscard]] int put_all_back(Attachment& self, std::uint64_t step);

@@ -34,9 +34,10 @@ class RankStore {
     std::uint64_t bytes = 0;
     std::uint64_t checksum = 0;
     std::uint8_t has_value = 0;
-    // These five are of a variable's value, and zero if unknown.
+    // These six are of a variable's value, and zero if unknown.
     Turn turn : 2;
-    Return returned : 6;
+    Return returned : 2;
+    std::uint8_t begun_at : 4 = 0;  ///< A digest of the step at which its protection began.
     std::uint64_t edition : 8 = 0;
     std::uint64_t form : digest_bits = 0;    ///< A digest of its type, shape and order.
     std::uint64_t origin : digest_bits = 0;  ///< One of the values with which its protection began.

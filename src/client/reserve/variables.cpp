@@ -4,7 +4,6 @@
 #include <xxhash.h>
 
 #include "client/connection/process.h"
-#include "client/reserve/namesakes.h"
 
 namespace fdsm {
 namespace {
@@ -157,7 +156,9 @@ Checked<bool> Variables::take_up(const RankStore& store, const std::string& name
     return variables_.emplace(name, left).second;
   }
   const RankStore::Entry* saved = store.value_of(name);
-  if (saved == nullptr || equals(*saved) || digest_of(given.memory) == left.first_digest) return false;
+  const bool is_blank = Reserve::checksum_of(0, given.memory) == 0;
+  if (saved == nullptr || is_blank || equals(*saved) || digest_of(given.memory) == left.first_digest)
+    return false;
   return arrays::refuse(
       "variable '" + name +
       "' has changed since this process or its parent last had it protected; to keep these "
@@ -169,6 +170,7 @@ Checked<void> Variables::add_late(RankStore& store, std::uint64_t step, const st
   if (const auto known = take_up(store, name, given); known != false) return known.map([](bool) {});
   Variable variable{History{given}};
   variable.first_digest = digest_of(given.memory);
+  variable.begun_at = last_step_;
   variable.is_early = left_.contains(name) && left_.at(name).is_early;
   variable.follows_another = ended_names_.contains(name);
   ARRAYS_TRY(check_phase(name, variable));
@@ -191,8 +193,7 @@ Checked<void> Variables::add_late(RankStore& store, std::uint64_t step, const st
     of_later_turns_.emplace(name, *saved);
   unclaimed_.erase(name);
   variables_.emplace(name, std::move(variable));
-  if (saved == nullptr || !awaits_namesakes_ || !others_may_reach(given.memory)) return {};
-  return await_namesakes(store, name).map([&](bool all_came) { awaits_namesakes_ = all_came; });
+  return saved != nullptr ? namesakes_.await(store, name, given.memory) : Checked<void>{};
 }
 
 Checked<void> Variables::move(const std::string& name, const Given& given) {
@@ -292,8 +293,7 @@ Checked<void> Variables::take(RankStore& store, std::uint64_t step) {
   for (auto& [name, count] : unseen_) {
     if (std::exchange(count, 0) * few_steps > steps) turns_.emplace(name, Turn::renewed);
   }
-  note_step(taken_step_ = step);
-  steps_since_ = 0;
+  note_step(step);
   for (auto value = passed_over_.begin(); has_gone_on_ && value != passed_over_.end();
        value = passed_over_.erase(value)) {
     if (!has(value->first)) ARRAYS_TRY(drop(store, value->first));
@@ -311,13 +311,15 @@ Checked<void> Variables::take(RankStore& store, std::uint64_t step) {
     if (turn == Turn::first && variable.follows_another &&
         digest_of(variable.memory) != variable.first_digest)
       turn = Turn::later;
-    const std::uint64_t origin = saved != nullptr ? saved->origin : shortened(variable.first_digest);
     ARRAYS_TRY(store.put(name, variable.memory.data(), step));
     RankStore::Entry& entry = store.entry(name);
     entry.turn = turn;
     entry.edition = *edition;
     entry.form = digest_of_form(variable.form) & digest_mask;
-    entry.origin = origin & digest_mask;
+    if (saved == nullptr) {
+      entry.origin = shortened(variable.first_digest) & digest_mask;
+      entry.begun_at = variable.begun_at % 13;
+    }
     variable.last_copy = entry;
   }
   return {};
@@ -325,10 +327,10 @@ Checked<void> Variables::take(RankStore& store, std::uint64_t step) {
 
 void Variables::note_restore(std::uint64_t step, std::uint64_t program_digest) {
   if (program_digest != 0) edition_.note("/job", std::as_bytes(std::span{&program_digest, 1}));
-  restored_step_ = taken_step_ = step;
+  restored_step_ = last_step_ = taken_step_ = step;
   steps_since_ = 0;
   has_gone_on_ = false;
-  awaits_namesakes_ = true;
+  namesakes_ = {};
   left_.clear();
   passed_over_.clear();
   of_later_turns_.clear();
@@ -346,6 +348,7 @@ Checked<void> Variables::put_all_back(RankStore& store) {
   }
   for (auto& [name, variable] : variables_) {
     if (early_names_.contains(name)) ARRAYS_TRY(check_taken_at(restored_step_, store, name));
+    if (variable.vector_watch && variable.vector_watch->has_lost_them()) variable.vector_watch.reset();
     if (variable.first_digest == 0) variable.first_digest = digest_of(variable.memory);
   }
   ARRAYS_TRY(put_back(store, restored_step_, variables_));

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "client/reserve/edition.h"
+#include "client/reserve/namesakes.h"
 #include "client/reserve/vector_watch.h"
 
 namespace fdsm {
@@ -51,9 +52,12 @@ class Variables {
   void note_step(std::uint64_t step) {
     has_gone_on_ = has_gone_on_ || step != restored_step_;
     ++steps_since_;
+    last_step_ = step;
   }
   [[nodiscard]] arrays::Checked<void> take(RankStore& store, std::uint64_t step);
-  void note_checkpoint() {
+  void note_checkpoint(std::uint64_t step) {
+    last_step_ = taken_step_ = step;
+    steps_since_ = 0;
     first_values_.clear();
     finished_.clear();
   }
@@ -66,6 +70,7 @@ class Variables {
     std::uint64_t first_digest = 0;  ///< Of its bytes before anything was put back.
     std::uint64_t digest_put_back = 0;
     bool follows_another = false;  ///< Under the same name.
+    std::uint64_t begun_at = 0;    ///< The last step before its protection.
     bool is_early = false;         ///< Protected before the restore, so it lives as long as the program does.
     std::optional<RankStore::Entry> last_copy;  ///< That this process has made or put back.
   };
@@ -100,8 +105,8 @@ class Variables {
   std::map<std::string, History> left_;  ///< By handles that have gone since the restore.
   Edition edition_;
   std::uint64_t restored_step_ = 0;
-  bool has_gone_on_ = false;      ///< To another step than that.
-  bool awaits_namesakes_ = true;  ///< Until it has once done so in vain.
+  bool has_gone_on_ = false;  ///< To another step than that.
+  Namesakes namesakes_;
   /// Protected before the restore. The next attempt's will need them, even if their protection has ended.
   std::set<std::string> early_names_;
   /// Whose protection has been ended, so that it is no news if they have no value.
@@ -110,6 +115,7 @@ class Variables {
   std::map<std::string, RankStore::Turn> turns_;  ///< Of the names that are renewed or resized.
   /// Protections that no checkpoint saw. The counts are since the last.
   std::map<std::string, std::uint64_t> unseen_;
+  std::uint64_t last_step_ = 0;
   std::uint64_t taken_step_ = 0;
   std::uint64_t steps_since_ = 0;  ///< Calls, which a program with checkpoints of its own may not make.
   /// Of variables that no checkpoint has yet, in case a restore comes before one.
