@@ -57,6 +57,6 @@ The stamps do show such a stop. Ending every node that finds one would make each
 - A standstill of less than 3% of the time in which the node hears nobody, plus a sixtieth of a lease. Its stamps are exactly those of a cut-off host with a slow clock, which must go on, so no rule can tell the two apart.
 - One of under half a lease, for as long as the node hears only peers that it has never met. Peers also take such a node's first saves, which look merely delayed.
 - A tenancy that is already active may save to itself and two keepers that have just come back, in a race with its witnesses' answers.
-- A peer whose clock leaps ahead by half a lease looks the same, and restarts the nodes that hear it.
+- A peer whose clock leaps ahead by half a lease looks the same to a node that has [no other witness](bugs/locks/peers-clock-leaps.md).
 
 Each rule has a planted bug. `client_stopped_clock` freezes a real node and its program, with a clock that a preloaded library sets back.

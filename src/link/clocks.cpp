@@ -9,16 +9,36 @@ Duration at_most(Duration counted) { return counted + counted / 16; }
 }  // namespace
 
 // Both of the peer's readings lie between ours, however long the batches took.
+Duration Clocks::shortfall(const Batch& batch, Time now) const {
+  const Duration counted = now - last_echoed();
+  return last_echoed_ ? batch.sent_at - last_echoed_->there - counted - counted / 32 : Duration{};
+}
+
+bool Clocks::disputes(const Batch& batch, const Context& context, Time clock_ran_until) {
+  const Duration missed = shortfall(batch, context.now);
+  const Duration standstill = context.timing.standstill;
+  if (missed <= standstill || missed - (batch.gaps - peers_gaps_) > standstill) return false;
+  disputed_since_ = std::min(disputed_since_, context.now);
+  if (clock_ran_until < disputed_since_) return context.now < disputed_since_ + context.timing.lease;
+  // The comparison begins anew, with a reading from after the leap.
+  if (batch.echo < disputed_since_) return true;
+  last_echoed_.reset();
+  disputed_since_ = never;
+  return false;
+}
+
 Duration Clocks::missed_here(const Batch& batch, const Context& context) {
   const Time now = context.now;
   // Over a longer one, the allowance for drift could hide a standstill.
   const Duration longest_gap = 2 * context.timing.lease;
-  const Duration counted = now - last_echoed();
-  const Duration missed =
-      last_echoed_ ? batch.sent_at - last_echoed_->there - counted - counted / 32 : Duration{};
+  const Duration missed = shortfall(batch, now);
   if (!last_echoed_ || now - last_echoed_->here > longest_gap) compared_since_ = now;
-  if (batch.echo != Time{} && (!last_echoed_ || batch.echo > last_echoed_->here))
+  if (batch.echo != Time{} && (!last_echoed_ || batch.echo > last_echoed_->here)) {
     last_echoed_ = {.here = batch.echo, .there = batch.sent_at - batch.held};
+    peers_gaps_ =
+        batch.held > context.timing.standstill ? std::max(peers_gaps_, batch.gaps - batch.held) : batch.gaps;
+    if (batch.echo >= disputed_since_) disputed_since_ = never;
+  }
   return missed;
 }
 

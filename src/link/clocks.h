@@ -12,7 +12,11 @@ namespace fdsm {
 
 class Clocks {
  public:
-  /// For each batch that is meant for this start of this node. How much time this node's clock has missed
+  /// For each batch that is meant for this start of this node. True if it shows either a standstill here or a
+  /// leap there, and must be dropped. A witness settles that within a lease, or it counts as a standstill.
+  [[nodiscard]] bool disputes(const Batch& batch, const Context& context, Time clock_ran_until);
+  [[nodiscard]] bool disputed() const { return disputed_since_ != never; }
+  /// For each of those that is not dropped. How much time this node's clock has missed
   /// for certain, since it sent the last batch that the peer had echoed.
   [[nodiscard]] Duration missed_here(const Batch& batch, const Context& context);
   /// When that batch left.
@@ -35,9 +39,13 @@ class Clocks {
     Time there{};
   };
 
+  [[nodiscard]] Duration shortfall(const Batch& batch, Time now) const;
+
   std::optional<Readings> last_echoed_;  ///< Ours was taken first.
   std::optional<Readings> last_heard_;   ///< The peer's was, for the newest batch that was admitted.
+  Duration peers_gaps_{};                ///< At least so many were before its reading in `last_echoed_`.
   Time compared_since_ = never;
+  Time disputed_since_ = never;
   Time doubted_since_ = never;
 };
 

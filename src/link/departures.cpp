@@ -82,6 +82,7 @@ Batch Links::header(Link& link, Path path, bool prompt, bool wants_answer, bool 
               .trial = trial,
               .wants_answer = wants_answer || prompt || wanted(link),
               .prompt = prompt,
+              .gaps = gaps_,
               .cluster_time = cluster_clock_.now(),
               .grace = context_.grace,
               .round_trip = context_.round_trip,

@@ -148,6 +148,10 @@ void Links::receive(Batch batch) {
     return ping(link.node);
   }
   if (batch.to.incarnation == context_.self.incarnation && batch.echo <= context_.now) {
+    if (link.clocks.disputes(batch, context_, clock_ran_until_)) {
+      if (const Link* witness = live_witness()) ping(witness->node);
+      return keep_in_touch(link.node);
+    }
     const Time compared_from = link.clocks.last_echoed();
     const Duration missed = link.clocks.missed_here(batch, context_);
     if (missed > context_.timing.standstill) return void(missed_time_ = missed);

@@ -249,6 +249,8 @@ class Links {
   [[nodiscard]] Duration missed_for(const Link& link) const;
   /// Asks a witness about a leap of the cluster's clock. With none left, it counts as a standstill.
   void examine_leap();
+  /// The one that has answered last, if it has within a lease.
+  [[nodiscard]] const Link* live_witness();
   void examine_short_stop();
   void look_after_tenant(Link& link);
   void consult_deputies();
@@ -284,6 +286,7 @@ class Links {
   bool peer_restarted_ = false;
   bool disowned_ = false;
   Time last_turn_;
+  Duration gaps_{};
   Time consulted_at_{};
   Time slept_at_{};            ///< When idle links were last put to sleep.
   Duration slowest_deputy_{};  ///< Lately.

@@ -20,6 +20,7 @@ void Links::begin_turn() {
   // If this node stood still, the others' silence says nothing about them.
   if (const Duration gap = context_.now - std::exchange(last_turn_, context_.now);
       gap > context_.timing.resend) {
+    if (gap > context_.timing.standstill) gaps_ += gap;
     congestion_.stood_still();
     routes_.forgive(gap);
     for (Link& link : links_.all()) {
@@ -65,18 +66,22 @@ bool Links::obtain_witness(NodeId keeper) {
   return false;
 }
 
-void Links::examine_leap() {
-  const Duration leap = cluster_clock_.leap();
-  if (leap == Duration{}) return;
+const Links::Link* Links::live_witness() {
   const Link* witness = nullptr;
   for (const Link& link : links_.all()) {
-    if (!context_.same_machine(link.node) && is_witness(link) &&
+    if (!context_.same_machine(link.node) && is_witness(link) && !link.clocks.disputed() &&
         (witness == nullptr || link.lease.answered() > witness->lease.answered()))
       witness = &link;
   }
-  if (witness != nullptr &&
-      context_.now - witness->lease.answered() < context_.timing.lease + grace(*witness))
-    return keep_in_touch(witness->node);
+  const bool lives = witness != nullptr &&
+                     context_.now - witness->lease.answered() < context_.timing.lease + grace(*witness);
+  return lives ? witness : nullptr;
+}
+
+void Links::examine_leap() {
+  const Duration leap = cluster_clock_.leap();
+  if (leap == Duration{}) return;
+  if (const Link* witness = live_witness()) return keep_in_touch(witness->node);
   missed_time_ = leap;
 }
 

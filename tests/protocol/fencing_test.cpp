@@ -76,6 +76,46 @@ TEST(StoppedClock, AHostLearnsOfItOnWakingAndItsProgramsEnd) {
   EXPECT_EQ(story.read(hosts[0]), water);
 }
 
+TEST(StoppedClock, OneThatLeapsAheadEndsNoOtherHostsPrograms) {
+  for (const Duration leap : {Story::lease * 6 / 10, 2 * Story::lease, Duration{1h}}) {
+    for (std::uint16_t leaper = 0; leaper < 8; ++leaper) {
+      SCOPED_TRACE(fmt::format("host {} by {} ms", leaper, leap / 1ms));
+      Story story{8};
+      std::vector<Process*> readers;
+      for (std::uint16_t host = 0; host < 8; ++host) {
+        Process& reader = story.map(NodeId{host});
+        ASSERT_EQ(story.load(reader), 0U);
+        if (host != leaper) readers.push_back(&reader);
+      }
+      story.wait(2 * Story::lease + leaper * 37ms);
+      story.host(NodeId{leaper}).pause();
+      story.host(NodeId{leaper}).lose_time(-leap);
+      story.host(NodeId{leaper}).resume();
+      story.wait(4 * Story::lease);
+      ASSERT_TRUE(story.write(NodeId{leaper}, water));
+      for (Process* reader : readers) {
+        ASSERT_TRUE(reader->alive());
+        EXPECT_EQ(story.load(*reader), water);
+      }
+    }
+  }
+}
+
+TEST(StoppedClock, KeepersThatWerePausedMeanwhileStillShowIt) {
+  Story story{8};
+  const NodeId host = story.bystanders()[0];
+  Process& program = story.map(host);
+  ASSERT_TRUE(story.store(program, ice));
+  story.wait(Story::lease);
+  freeze(story, host, [&] {
+    for (const NodeId keeper : story.keepers()) story.pause(keeper);
+    story.wait(3 * Story::lease);
+    for (const NodeId keeper : story.keepers()) story.host(keeper).resume();
+  });
+  EXPECT_NE(story.outcome(program.call(call::Sync{}), 2 * Story::lease), Outcome::ok);
+  EXPECT_FALSE(program.alive());
+}
+
 TEST(StoppedClock, NothingThatItsProgramsHaveComputedSinceIsSavedOrAcknowledged) {
   Story story{8};
   const std::vector<NodeId> hosts = story.bystanders();

@@ -1,0 +1,10 @@
+# One host whose clock leapt ahead ended the programs of all its peers
+
+- **Found by:** The developers, with [the check for stopped clocks](../../stopped-clock.md).
+- **How it showed:** Each node that heard the host took its own clock to have stood still, and started again.
+- **Cause:** Two clocks alone cannot tell which is wrong.
+- **Fix:** A leap looks like a pause to its own node, so each batch carries the sum of the long gaps between its sender's turns. If those could explain the stamps, the receiver drops that peer's batches and asks a witness on another machine.
+  An answer clears it, and the comparison begins anew. With none for a lease, the node starts again as before.
+- **Weighed:** A witness alone may have been frozen along with the node. The gaps alone would let a paused keeper acknowledge a frozen host's stale work. So it takes both.
+- **Test:** `StoppedClock.OneThatLeapsAhead*` and the next, and `TwoLinks.ALeapOfThePeersClock*`, with two planted bugs. It was not tried on real processes.
+- **Cost:** One to seven bytes a batch, in wire protocol 7. A frozen host that hears only keepers which were paused meanwhile gets no lease from them, but ends its programs a lease later.
