@@ -88,6 +88,13 @@ class Submissions(BatchTest):
                 status, output = self.start("--fresh", around="; " + script, ENVIRONMENT="BATCH").finish()
                 self.assertEqual((status, steps("read", output)), (0, sizes), output)
 
+    def test_a_requeued_sweep_that_removes_its_folder_does_not_give_a_later_run_to_its_first_line(self):
+        self.stop_file.touch()
+        job = self.start(around="; {0} >first 2>&1; rm -r run stop; exec {0}")
+        self.signal_launcher(job)
+        for options in "", "--continue", "--fresh":
+            self.assert_runs_nothing(1, "one of several runs", self.requeued(options))
+
     def test_a_chain_erases_once_and_does_not_run_its_finished_job_again(self):
         saved = self.signal_launcher(self.member(1, "--fresh"))
         self.assert_goes_on(saved, self.member(2, "--fresh"))
