@@ -186,6 +186,12 @@ void lose_attempt(JobRecord& record, const Loss& loss) {
   if (record.stop == Stop::saved) return end_run(record, State::failed, stopped_status, "");
   if (record.move == Stop::saved) return restart(record, record.reason.get());
   if (record.attempts != 0) {
+    // Hosts that fail together are found in turn, so a loss that leaves fewer than ever is part of the last.
+    const auto usable = static_cast<std::uint16_t>(record.usable.count());
+    if (record.stalls == 0 || usable < record.fewest_usable) {
+      record.fewest_usable = usable;
+      record.stalls -= std::min(record.stalls, 1U);
+    }
     if (const std::string bar = bar_to_restart(record, loss.most_stalls); !bar.empty())
       return end_run(record, State::failed, loss.status, loss.why + ", " + bar);
     ++record.stalls;

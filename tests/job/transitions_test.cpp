@@ -41,6 +41,21 @@ TEST_F(Transitions, ALostHostEndsTheAttemptAndTheBlockStaysReadOnly) {
   EXPECT_EQ(placement(record)[1], NodeId{4});
 }
 
+TEST_F(Transitions, HostsThatAreFoundLostInTurnUseUpOneRestartAndOneThatKeepsReturningUsesMore) {
+  start(5, true);
+  const auto lose = [&](int host) {
+    submit(RemoveHost{1, static_cast<NodeId>(host), only(host), {1, "lost", 1}});
+    return record.state;
+  };
+  for (const int host : {1, 2, 3}) {
+    ASSERT_EQ(lose(host), State::starting) << host;
+    begin_attempt(0);
+  }
+  regain_host(3);
+  begin_attempt(0);
+  EXPECT_EQ(lose(3), State::failed);
+}
+
 TEST_F(Transitions, ALostSpareDisturbsNobody) {
   start(4, false);
   lose_host(4);
