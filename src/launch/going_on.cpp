@@ -67,9 +67,10 @@ Choice stay_with_folder(const JobRecord& record, const Order& order) {
   const bool is_newest_copy = newest && job::have_same_checkpoint(record, newest->manifest.record);
   // A checkpoint that was loaded by hand is how work is carried over.
   const bool by_hand = job::is_outsiders(record.run_id);
-  if (!order.later_run.empty() && holds_work(record) && !is_newest_copy && !by_hand &&
-      record.last_job.command_digest == digest_of(order.command))
-    return fail(order.later_run);
+  const bool same_job =
+      record.last_job.command_digest == digest_of(order.command) && !record.last_job.finished;
+  const std::string& later = same_job ? order.later_run : order.later_job;
+  if (!later.empty() && holds_work(record) && !is_newest_copy && !by_hand) return fail(later);
   return nullptr;
 }
 
@@ -172,8 +173,21 @@ Choice choose_start(const JobRecord& record, const Order& order, Look look) {
                   record.step, record.command.get()));
 }
 
+std::string archives_refusal(const Order& order) {
+  if (!order.archived.newest) return "";
+  const Choice choice = choose_beside(*order.archived.newest, {}, order, Look::first);
+  return choice ? "" : choice.error().message;
+}
+
+bool has_loaded_a_result(const JobRecord& record, const Order& order) {
+  const auto& newest = order.archived.newest;
+  return record.attempts == 0 && record.filling == 0 && record.at_start && !record.restores && order.resume &&
+         newest && newest->manifest.record.last_job.finished &&
+         job::have_same_checkpoint(record, newest->manifest.record);
+}
+
 bool can_go_on_from_archive(const Order& order) {
-  return order.archived.newest && choose_beside(*order.archived.newest, {}, order, Look::first);
+  return order.archived.newest && archives_refusal(order).empty();
 }
 
 bool may_mean_to_go_on(const Order& order) {

@@ -21,5 +21,9 @@ enum class Look : std::uint8_t {
 [[nodiscard]] bool may_mean_to_go_on(const Order& order);
 /// For JobRecord::origin.
 [[nodiscard]] std::uint64_t origin_of(const ArchiveOptions& options);
+/// Why blank hosts could not go on from the newest copy. Empty if they could, or there is none.
+[[nodiscard]] std::string archives_refusal(const Order& order);
+/// The block is a finished job's copy, and this run's job has yet to start on it.
+[[nodiscard]] bool has_loaded_a_result(const job::JobRecord& record, const Order& order);
 
 }  // namespace fdsm::launch

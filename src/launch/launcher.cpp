@@ -6,6 +6,7 @@
 #include "core/overloaded.h"
 #include "job/presence.h"
 #include "launch/departure.h"
+#include "launch/going_on.h"
 #include "launch/program_digest.h"
 #include "launch/story.h"
 #include "record/placement.h"
@@ -453,7 +454,8 @@ Tried<> Launcher::start_attempt() {
   if (!era) return tl::unexpected{Outcome::unavailable};
   // A node may have died while we waited.
   if (supervisor_.situation().up != situation_.up) return {};
-  return submit(job::BeginAttempt{run_, record_.attempt, record_.restore, era->ended, suspects});
+  return submit(job::BeginAttempt{run_, record_.attempt, record_.restore, era->ended, suspects,
+                                  has_loaded_a_result(record_, order_)});
 }
 
 Tried<> Launcher::take_up_attempt() {

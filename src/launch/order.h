@@ -43,6 +43,7 @@ struct Order {
   std::string missing_work;
   /// Why it must not go on from this cluster's checkpoint: see LastRun. Hosts may differ in this too.
   std::string later_run;
+  std::string later_job;  ///< The same, for a run that builds on another job, and so on whichever ran last.
   /// The JobRecord::job_id of a job that this command has run already, on a cluster that was then lost.
   std::uint64_t own_job = 0;
   std::uint32_t most_stalls = 10;

@@ -83,8 +83,8 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   Order order = options.order;
   order.blank = alone && site.just_formatted;
   order.block_bytes = site.config.size;
-  if (!has_copy(order)) order.missing_work = whereabouts.missing_work(site);
-  order.later_run = whereabouts.later_run(site);
+  whereabouts.tell(site, order);
+  if (has_copy(order)) order.missing_work.clear();
   if ((options.site.slurm || (options.site.many_hosts() && order.continues)) && site.just_formatted &&
       site.host() == NodeId{} && order.missing_work.empty() && !order.archived.newest &&
       !order.archive.from && (!options.quiet || order.batch_job.requeues != 0))
@@ -236,6 +236,7 @@ Result<int> run_job(RunOptions options) {
   }
   options.site.least_nodes = std::clamp<std::size_t>(options.order.ranks, keeper_count, job::most_nodes);
   options.site.job = digest_of(options.order.command) ^ options.order.surroundings;
+  options.site.surroundings = options.order.surroundings;
   options.site.fresh = options.order.fresh;
   options.site.patience = options.limits.give_up_after;
   RankInputs inputs{options.order.inherited};

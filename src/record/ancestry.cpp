@@ -7,7 +7,11 @@ namespace fdsm::job {
 bool descends_from(const JobRecord& later, const JobRecord& earlier) {
   if (later.lineage != earlier.lineage || earlier.legs.empty()) return false;
   auto leg = std::ranges::find(later.legs, earlier.legs.back().run_id, &Leg::run_id);
-  if (leg == later.legs.end()) return false;
+  // Runs from before the last legs are forgotten. An unfinished job of those is known by its id.
+  if (leg == later.legs.end()) {
+    return later.legs.size() == most_legs && earlier.distance() <= later.legs.front().from &&
+           earlier.job_id != 0 && earlier.job_id == later.job_id && !earlier.last_job.finished;
+  }
   ++leg;
   return earlier.distance() <= (leg == later.legs.end() ? later.distance() : leg->from);
 }

@@ -312,6 +312,7 @@ Verdict on(JobRecord& record, const BeginAttempt& event) {
   if (!record.begun || record.restore != event.restore) return overtaken;
   if (record.erasing()) settle(record);
   if (record.rewinding) finish_rewind(record);
+  if (event.opens_block && record.contents == Contents::at_checkpoint) accept_loss(record);
   if (!record.held()) set_block(record, state_at_rest(record));
   record.state = State::running;
   record.attempt = std::max(record.attempt, event.ended) + 1;

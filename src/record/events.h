@@ -82,8 +82,9 @@ struct BeginAttempt {
   std::uint32_t run = 0;
   std::uint32_t last_attempt = 0;
   std::uint32_t restore = 0;
-  std::uint32_t ended = 0;  ///< The nodes' Era::ended, which they may have raised by themselves.
-  NodeSet suspects;         ///< These get no ranks if other nodes can take them.
+  std::uint32_t ended = 0;   ///< The nodes' Era::ended, which they may have raised by themselves.
+  NodeSet suspects;          ///< These get no ranks if other nodes can take them.
+  bool opens_block = false;  ///< Only a loader has held it: it has a finished job's result.
 };
 
 /// How far a launcher has seen its run come.

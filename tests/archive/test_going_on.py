@@ -107,6 +107,22 @@ class Checks(GoingOnTest):
             self.assert_turned_away("has finished", folder, 2, "--continue", ADD=7)
         self.assert_adds(9, "blank", 3, "--resume", ADD=7)
 
+    def test_a_finished_jobs_copy_is_open_to_a_stage_that_never_restores(self):
+        self.assert_adds(1, "first", 1, **FINISH)
+        Path("adder.py").write_text(ADDER.replace("block.restore()", "1"))
+        self.assert_adds(101, "blank", 2, "--resume", ADD=100, **FINISH)
+        self.assertEqual(self.listed(), [1, 2])
+
+    def test_a_cluster_that_is_lost_says_what_its_copy_needs(self):
+        self.assert_adds(1, "first", 1)
+        for node in range(3):
+            shutil.rmtree(f"first/node-{node}")
+        job = self.adder("first", 2, "--continue", "--give-up-after", "60s", name="b")
+        job.await_line("Add --resume")
+        job.process.terminate()
+        job.finish()
+        self.assert_adds(2, "first", 2, "--resume", name="b")
+
     def test_a_requeued_scripts_first_line_does_not_take_a_later_lines_copy(self):
         self.assert_adds(2, "first", 2, "--continue", SLURM_JOB_ID=7, **FINISH)
         self.assert_adds(102, "first", 3, "--resume", SLURM_JOB_ID=7, ADD=100)
@@ -488,7 +504,36 @@ class Notes(OnHosts):
             self.assertIn("total 2", self.output_on(new, 2, *options, slots=3, STATUS=status, **how))
             self.list_only(old, 3)
             self.assert_one_is_turned_away("has since run on", self.on(old, 3, "--continue", **how))
+        self.assert_one_is_turned_away("has since run on", self.on(old, 3, "--resume", name="b", **how))
         self.assertIn("total 3", self.output_on(old, 3, "--fresh", slots=3, **how))
+
+    def test_nor_do_they_under_join(self):
+        old, new = [0, 1], [2, 3]
+        for hosts in old, new:
+            self.assertIn("total 1", self.output_on(hosts, 1, "--fresh", slots=3, archive=False))
+        self.list_only(old, 3)
+        self.bring_up(2)
+        task = "SLURM_JOB_ID=7", "SLURM_STEP_ID=0", "SLURM_PROCID=0", "SLURM_STEP_NUM_TASKS=1"
+        os.makedirs("config")
+        Path("config/fdsm").symlink_to(self.folder)
+        env = "env", *task, f"XDG_CONFIG_HOME={self.folder}/config", "ADD=1", "LAST=2", "STATUS=0"
+        job = FDSM, "join", "--dir", self.dir_of(0), "--continue", "--", *self.program, "a"
+        self.assert_fails(1, "has since run on", *env, *job)
+
+    def test_a_cluster_that_another_stage_has_formed_is_not_taken_for_left_over(self):
+        def stage(last, *options, **how):
+            how |= {"SLURM_JOB_NODELIST": f"{self.prefix}[1-2]", "SLURM_JOB_ID": last, **FINISH}
+            where = "--slurm", "--slots", 3, "--size", "4M", "--key", "key"
+            places = ([*where, "--host", own.name, "--dir", own] for own in map(self.dir_of, (0, 1)))
+            launchers = [self.adder(None, last, *options, where=place, **how) for place in places]
+            return "".join(launcher.finish()[1] for launcher in launchers)
+
+        self.assertIn("archived step 1", stage(1))
+        for host in 0, 1:
+            shutil.rmtree(self.dir_of(host))
+        self.assertIn("total 101", stage(2, "--resume", name="b", ADD=100, **self.faulty("full")))
+        output = stage(3, "--resume", "--give-up-after", "60s")
+        self.assertEqual((steps("total", output), "left-behind" in output), ([102], False), output)
 
     def dir_of(self, host):
         return self.folder / f"{self.prefix}{host + 1}"

@@ -280,6 +280,11 @@ TEST(GoingOn, AncestryBeyondTheLastLegsIsNotTakenOnTrust) {
   }
   EXPECT_FALSE(job::descends_from(record, all[0]));
   EXPECT_TRUE(job::descends_from(record, all[1]) && job::descends_from(all[1], all[0]));
+
+  record.job_id = all[0].job_id = 3;
+  EXPECT_TRUE(job::descends_from(record, all[0])) << "a job that has long made no copy loses its archive";
+  all[0].last_job.finished = true;
+  EXPECT_FALSE(job::descends_from(record, all[0]));
 }
 
 }  // namespace

@@ -11,7 +11,8 @@ struct LastRun {
   std::string hosts;
   bool operator==(const LastRun&) const = default;
 
-  /// `notes` is the notes_folder(), and `job` is as in SiteOptions.
+  /// `notes` is the notes_folder(), and `job` is as in SiteOptions. With `surroundings` in its place, the
+  /// note is of whichever command ran last.
   [[nodiscard]] static std::filesystem::path note(const std::filesystem::path& notes, std::uint64_t job,
                                                   const std::string& folder);
   [[nodiscard]] static std::optional<LastRun> read(const std::filesystem::path& note);

@@ -156,6 +156,10 @@ void note_new_cluster(const ClusterFolder& folder) {
 }
 
 Result<> LossWatch::check(const Obstacle& obstacle) {
+  if ((obstacle.data_gone || obstacle.missing.size() >= quorum) && !std::exchange(told_of_refusal_, true)) {
+    if (const std::string why = archives_refusal(order_); !why.empty())
+      say("if this cluster is lost, the job cannot go on from a copy: {}", why);
+  }
   if (!may_ever_go_on(order_)) return {};
   const Time now = boot_time();
   held_up_since_ = obstacle.what.empty() ? never : std::min(held_up_since_, now);

@@ -43,6 +43,7 @@ class LossWatch {
   Time held_up_since_ = never;
   Time lost_since_ = never;
   Time asked_at_{};
+  bool told_of_refusal_ = false;
   std::future<bool> asking_;
 };
 

@@ -35,11 +35,16 @@ bool keeps_quorum(const ClusterConfig& config, const std::vector<HostConfig>& li
   return (working_hosts(config).size() >= keeper_count ? hosts.size() : nodes) <= keeper_count - quorum;
 }
 
+std::vector<NodeId> hosts_with_data(const ClusterFolder& folder, const ClusterConfig& config) {
+  std::vector<NodeId> hosts = working_hosts(config);
+  std::erase_if(hosts, [&](NodeId host) { return ::access(folder.node(host).c_str(), F_OK) != 0; });
+  return hosts;
+}
+
 /// This host has data and seems to be gone, so the list calls the hosts by other names.
 bool is_among(const std::set<std::string>& gone, const ClusterFolder& folder, const ClusterConfig& config) {
-  return std::ranges::any_of(working_hosts(config), [&](NodeId host) {
-    return gone.contains(address_of(config, host)) && ::access(folder.node(host).c_str(), F_OK) == 0;
-  });
+  return std::ranges::any_of(hosts_with_data(folder, config),
+                             [&](NodeId host) { return gone.contains(address_of(config, host)); });
 }
 
 std::string mark_of_step() { return std::to_string(digest_of({slurm::step()})); }
@@ -163,8 +168,15 @@ std::optional<Replacement::Latest> Replacement::latest() const {
 }
 
 bool Replacement::is_left_over(const ClusterConfig& config) const {
+  const std::vector<NodeId> own = hosts_with_data(folder_, config);
+  const std::string path =
+      own.empty() ? folder_.root.string() : Site{folder_, config, own}.path_on_any_host();
+  // Another stage of the work may have formed it since.
+  if (const auto any = LastRun::read(LastRun::note(notes_, options_.surroundings, path));
+      any && any->cluster == config.id)
+    return false;
   // A start that was refused has invited too, so that note counts only for want of the other.
-  if (const auto last = LastRun::read(LastRun::note(notes_, options_.job, folder_.root)))
+  if (const auto last = LastRun::read(LastRun::note(notes_, options_.job, path)))
     return last->cluster != config.id;
   const std::optional<Latest> last = latest();
   return last && last->path == digest_of({folder_.root}) && last->config.id != config.id;
@@ -178,10 +190,7 @@ bool Replacement::is_on_own_disks(const ClusterConfig& config) const {
   if (config.durability != Durability::disk || backing_of(folder_.root).kind == Backing::Kind::network)
     return false;
   // The folder of a cluster on one host has all its data, which can follow it.
-  const std::vector<NodeId> hosts = working_hosts(config);
-  return hosts.size() > 1 && std::ranges::count_if(hosts, [this](NodeId host) {
-                               return ::access(folder_.node(host).c_str(), F_OK) == 0;
-                             }) <= 1;
+  return working_hosts(config).size() > 1 && hosts_with_data(folder_, config).size() <= 1;
 }
 
 fs::path Replacement::latest_note() const {

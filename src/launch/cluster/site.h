@@ -27,6 +27,7 @@ struct SiteOptions {
   bool may_start_over = false;
   /// Tells this job's commands from those of another that starts on the same hosts. Zero if there is no job.
   std::uint64_t job = 0;
+  std::uint32_t surroundings = 0;  ///< As in Order.
 
   std::string host_file;
   bool slurm = false;

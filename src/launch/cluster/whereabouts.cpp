@@ -17,6 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::uint64_t any_command = 0;
+
 // A note with an empty path is never there. One that cannot be written is as if nobody had shared it.
 void write_note(const fs::path& note, std::string_view text) {
   if (!note.empty()) (void)write_private_file(note, text);
@@ -103,14 +105,15 @@ void Whereabouts::note_hosts(const Site& site) const {
       if (!on_own_disks) remove_note(note);
       if (on_own_disks && read_note(note) != text) write_note(note, text);
     }
-    const Path last = last_run_note(site, index);
-    on_own_disks ? LastRun{site.config.id, hosts_of(site)}.write(last) : remove_note(last);
+    for (const std::uint64_t command : {digest_of(order_.command), any_command}) {
+      const Path last = last_run_note(site, command, index);
+      on_own_disks ? LastRun{site.config.id, hosts_of(site)}.write(last) : remove_note(last);
+    }
   }
 }
 
-fs::path Whereabouts::last_run_note(const Site& site, const std::string& index) const {
-  return LastRun::note(place_, digest_of(order_.command) ^ digest_of_surroundings(index),
-                       site.path_on_any_host());
+fs::path Whereabouts::last_run_note(const Site& site, std::uint64_t command, const std::string& index) const {
+  return LastRun::note(place_, command ^ digest_of_surroundings(index), site.path_on_any_host());
 }
 
 std::string Whereabouts::hosts_of(const Site& site) const {
@@ -119,19 +122,26 @@ std::string Whereabouts::hosts_of(const Site& site) const {
   return on_loopback ? machine.nodename : founders_of(site.config);
 }
 
-std::string Whereabouts::later_run(const Site& site) const {
+void Whereabouts::tell(const Site& site, Order& order) const {
+  order.missing_work = missing_work(site);
+  order.later_run = later_run(site, digest_of(order_.command));
+  order.later_job = later_run(site, any_command);
+}
+
+std::string Whereabouts::later_run(const Site& site, std::uint64_t command) const {
   for (const std::string& index : indices_) {
-    const Path note = last_run_note(site, index);
+    const Path note = last_run_note(site, command, index);
     const std::optional<LastRun> last = LastRun::read(note);
     // On the same hosts, only the user can have put another folder in its place.
     if (!last || last->cluster == site.config.id || last->hosts == hosts_of(site)) continue;
     return fmt::format(
-        "this job has since run on other hosts, {}, and {} here is left from an earlier run. To continue the "
+        "{} has since run on other hosts, {}, and {} here is left from an earlier run. To continue the "
         "later one, "
         "ask for those hosts. To start over, give --fresh in a new submission. To go on with the earlier "
         "one, "
         "remove {}",
-        last->hosts, site.folder.root.string(), note.string());
+        command == any_command ? "a job with this working folder and --dir" : "this job", last->hosts,
+        site.folder.root.string(), note.string());
   }
   return "";
 }

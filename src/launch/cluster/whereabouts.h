@@ -18,11 +18,8 @@ class Whereabouts {
   void forget_hosts_if_done(const Site& site, const job::JobRecord& record, bool saw_end) const;
   /// For a blank folder: refuses to begin anew a job that was left unfinished on other hosts.
   [[nodiscard]] Result<> check_may_begin(const Site& site) const;
-  /// Why a job must not start from the beginning here, if the cluster turns out to have had none: its work
-  /// was on these hosts' disks, or may be on others whose notes this host cannot see. Empty if it may.
-  [[nodiscard]] std::string missing_work(const Site& site) const;
-  /// Why the job must not go on from this cluster's checkpoint: it has since run on others. Empty if it may.
-  [[nodiscard]] std::string later_run(const Site& site) const;
+  /// Puts into the order what speaks against starting over, or going on, on this cluster.
+  void tell(const Site& site, Order& order) const;
   /// Before this host joins a run. The note lasts as long as the result does.
   [[nodiscard]] std::shared_ptr<void> announce(const Site& site) const;
   /// As missing_work(), for what shows only once all hosts have been announced.
@@ -56,13 +53,18 @@ class Whereabouts {
   [[nodiscard]] bool may_have_moved(const Site& site) const;
 
   using Path = std::filesystem::path;
+  /// Why a job must not start from the beginning here, if the cluster turns out to have had none: its work
+  /// was on these hosts' disks, or may be on others whose notes this host cannot see. Empty if it may.
+  [[nodiscard]] std::string missing_work(const Site& site) const;
+  /// Why the job must not go on from this cluster's checkpoint: it has since run on others. Empty if it may.
+  [[nodiscard]] std::string later_run(const Site& site, std::uint64_t command) const;
   /// Empty if no notes are kept.
   [[nodiscard]] Path path_of(std::string_view kind, std::uint64_t id) const;
   [[nodiscard]] Path announcement(const Site& site) const { return path_of("starting", site.config.id); }
   /// One is found by the folder's path. The other needs only its name, since a requeue may change the rest.
   [[nodiscard]] std::array<Path, 2> hosts_notes(const Site& site, const std::string& index) const;
   [[nodiscard]] std::string text_of_hosts_notes(const Site& site) const;
-  [[nodiscard]] Path last_run_note(const Site& site, const std::string& index) const;
+  [[nodiscard]] Path last_run_note(const Site& site, std::uint64_t command, const std::string& index) const;
   /// As LastRun names them.
   [[nodiscard]] std::string hosts_of(const Site& site) const;
   [[nodiscard]] Path end_note(const Site& site) const { return path_of("finished", site.config.id); }

@@ -312,7 +312,7 @@ Result<int> join_job(JoinOptions options) {
   const auto connection = Connection::attach(site->folder.socket(*node).c_str());
   if (!connection) return fail(last_error());
   const Whereabouts whereabouts{options.site, options.order};
-  options.order.missing_work = whereabouts.missing_work(*site);
+  whereabouts.tell(*site, options.order);
   return Member{*connection, *site, options, *place}.run(*path, whereabouts);
 }
 
