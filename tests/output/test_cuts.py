@@ -86,6 +86,17 @@ class Cuts(ModelTest):
             self.job(("env", f"SAVED={saved}", "UNSAVED=", *ONE_STEP), "--resume", folder=folder)
         self.assertEqual(self.text("out/log"), "abcab")
 
+    def test_a_restart_that_would_rename_a_new_file_onto_the_saved_one_is_refused_until_that_is_back(self):
+        code = python("""
+            def write(step):
+                append("log", step), step == "3" and os.rename("log", "old/part")
+            block.keep_file("log"), count_to_six(block.restore(), write)
+            """)
+        self.assertIn("has been renamed to", self.job(code, status=1))
+        (self.folder / "old/part").rename(self.folder / "log")
+        self.job(code, "--continue")
+        self.assertEqual((self.text("old/part"), self.text()), ("123", "456"))
+
     def test_a_file_that_is_kept_after_a_checkpoint_which_is_not_committed_is_cut(self):
         self.job(ONE_STEP, ranks=1)
         self.job(python("""

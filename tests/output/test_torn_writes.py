@@ -1,5 +1,6 @@
 """NetCDF and HDF5 files bear a kill in the middle of a write, and checkpoints sync them."""
 
+import os
 import sys
 import unittest
 
@@ -62,7 +63,7 @@ class TornWrites(ModelTest):
                 take(step), block.checkpoint(step)
             check()
             """)
-        self.assertIn(f"{len(writes)} restarts", output)
+        self.assertIn(f"{len(writes)} restart", output)
         self.assertEqual(list(self.folder.glob("out/.*")), [])
 
     def test_hdf5_files_of_each_format_even_if_the_kill_comes_as_one_is_mended(self):
@@ -80,6 +81,17 @@ class TornWrites(ModelTest):
                 for file in files:
                     found = {name: list(file[name]) for name in file}
                     assert found == {f"{n}-{step}": [n, step] for n in range(12) for step in (1, 2)}
+            """)
+
+    def test_an_hdf5_file_that_the_next_attempt_leaves_for_a_new_one(self):
+        self.tear_step_two((15,), """
+            import h5py, subprocess
+            file = h5py.File("out/" + os.environ["FDSM_ATTEMPT"], "w")
+            def take(step):
+                file.update({f"{n}-{step}": [n] for n in range(12)})
+            def check():
+                reader = "import h5py; assert sum(x[0] for x in h5py.File('out/1').values()) == 66"
+                subprocess.run([sys.executable, "-c", reader], check=True)
             """)
 
     def test_a_classic_netcdf_file_whose_data_moves_for_a_longer_header(self):
@@ -121,6 +133,35 @@ class TornWrites(ModelTest):
         self.assertEqual(self.mpi_job(("env", "LD_PRELOAD=./shim.so", *model)).count("is started again"), 2)
         self.assertEqual(list(self.folder.glob("out/.*")), [])
 
+    def test_a_shared_file_is_not_copied_whole_nor_is_one_that_has_replaced_it_spoilt(self):
+        model = self.build("model.c", """
+            #include <hdf5.h>
+            int main(int count, char** words) {
+              static int cells[1 << 19];
+              fdsm_t* dsm;
+              uint64_t step;
+              CHECK(!MPI_Init(NULL, NULL) && !fdsm_attach(NULL, &dsm) && !fdsm_restore(dsm, &step));
+              const hid_t how = H5Pcreate(H5P_FILE_ACCESS), row = H5Screate_simple(1, &(hsize_t){1 << 19}, 0);
+              H5Pset_fapl_mpio(how, MPI_COMM_SELF, MPI_INFO_NULL), H5Pset_coll_metadata_write(how, 1);
+              if (fdsm_rank(dsm) != 0) {
+                CHECK(step || (!fdsm_checkpoint(dsm, 1) && pause()));
+              } else if (step == 0) {
+                const hid_t file = H5Fcreate("out/x", 0, 0, how);
+                for (char name[] = "a";; ++*name) {
+                  const hid_t set = H5Dcreate2(file, name, H5T_NATIVE_INT, row, 0, 0, 0);
+                  H5Dwrite(set, H5T_NATIVE_INT, 0, 0, 0, cells);
+                  if (*name == 'b') CHECK(!fdsm_checkpoint(dsm, 1));
+                  if (*name == 'c') setenv("TEAR", "1", 1), H5Fflush(file, H5F_SCOPE_LOCAL), abort();
+                }
+              } else {
+                CHECK(!system("test $(wc -c < out/.x.fdsm-undo) -lt 500000 && cp other out/x"));
+                CHECK(!H5Fclose(H5Fopen("out/x", H5F_ACC_RDONLY, how)) && !system("cmp other out/x"));
+              }
+              return fdsm_detach(dsm) || MPI_Finalize();
+            }""", *flags_of("hdf5-openmpi"))
+        run(sys.executable, "-c", "import h5py; h5py.File('other', 'w')['x'] = range(10**6)", cwd=self.folder)
+        self.assertIn("are not undone", self.mpi_job(("env", "LD_PRELOAD=./shim.so", *model)))
+
     def test_what_the_program_has_flushed_or_has_left_as_it_succeeded_stays(self):
         code = """
             import h5py
@@ -144,6 +185,54 @@ class TornWrites(ModelTest):
         self.model(code, "--max-restarts", 0, status=137)
         run(sys.executable, "-c", "import h5py; h5py.File('out/x', 'w')['other'] = 1", cwd=self.folder)
         self.assertIn("['other']", self.model(code, "--continue"))
+
+    def test_a_file_whose_mark_has_been_cleared_since_the_kill_is_still_mended(self):
+        code = """
+            import h5py
+            step = block.restore(); file = h5py.File("out/x", "a", libver="latest")
+            cells = file.require_dataset("x", 99999, int, data=range(99999))
+            assert cells[50000] == 50000
+            block.checkpoint(1), print("length", os.path.getsize("out/x"), flush=True)
+            cells[:] = file[f"undone{step}"] = [0] * 99999; die_once()
+            """
+        length = self.model(code, "--max-restarts", 0, status=137).split("length ")[1].split()[0]
+        # As h5clear leaves it, but for the mark itself.
+        os.truncate(self.folder / "out/x", int(length))
+        run("touch", "-d", "next hour", self.folder / "out/x")
+        self.model(code, "--continue")
+
+    def test_what_a_worker_has_written_before_the_checkpoint_stays(self):
+        self.model("""
+            import h5py, signal
+            if block.restore() == 0:
+                h5py.File("out/x", "w")["x"] = [0]
+                if os.fork() == 0:
+                    cells = h5py.File("out/x", "a")["x"]
+                    cells[0] = 7; cells.flush(), os.kill(os.getpid(), signal.SIGSTOP)
+                os.waitpid(-1, os.WUNTRACED), block.checkpoint(1), die_once()
+            assert h5py.File("out/x", "a")["x"][0] == 7
+            """)
+
+    def test_a_job_that_goes_on_from_its_archive_mends_a_file_that_it_only_reads(self):
+        code = """
+            import h5py
+            if block.restore() == 0:
+                h5py.File("out/x", "w")["x"] = [7] * 99999; block.checkpoint(1), sys.exit()
+            assert h5py.File("out/x")["x"][0] == 7
+            file = h5py.File("out/x", "a"); file["x"][:] = [0] * 99999; die_once()
+            """
+        self.model(code, "--archive", "a")
+        self.model(code, "--archive", "a", "--resume", "--max-restarts", 0, status=137)
+        self.model(code, "--archive", "a", "--resume", folder="blank")
+
+    def test_open_files_take_no_more_descriptors(self):
+        self.model("""
+            import h5py, resource
+            block.restore(), resource.setrlimit(resource.RLIMIT_NOFILE, (100, 100))
+            files = [h5py.File(f"out/{n}", "w") for n in range(60)]
+            for file in files:
+                file["x"] = [1]
+            """)
 
     def test_a_checkpoint_syncs_open_and_closed_files_and_is_refused_if_that_fails(self):
         output = self.model("""

@@ -124,7 +124,8 @@ def _locate() -> str:
 
 def _load() -> ctypes.CDLL:
     try:
-        library = ctypes.CDLL(_locate())
+        # Or it would not hear of an HDF5 that is imported later, until the restore.
+        library = ctypes.CDLL(_locate(), ctypes.RTLD_GLOBAL)
     except OSError as error:
         raise ImportError(
             f"{error}; put the fdsm command on PATH, or set FDSM_LIBRARY to the library"

@@ -17,6 +17,14 @@ namespace fdsm {
 [[nodiscard]] struct stat status_behind(int descriptor);
 [[nodiscard]] std::uint64_t length_of(int descriptor);
 
+/// As far as it can be read.
+void for_each_in(const std::filesystem::path& folder, const auto& visit) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator next{folder, error}; !error && next != end(next);
+       next.increment(error))
+    visit(next->path());
+}
+
 // These two leave the cause of a failure in errno.
 /// Fewer at the file's end.
 [[nodiscard]] std::optional<std::string> read_at(int descriptor, std::uint64_t at, std::uint64_t bytes);

@@ -98,13 +98,13 @@ Result<> AppendedFile::sync() const {
   return {};
 }
 
-Result<> AppendedFile::copy(std::uint64_t from, std::uint64_t until, const std::filesystem::path& to) const {
+Result<> AppendedFile::copy_tail(std::uint64_t from, const std::filesystem::path& to) const {
   const std::string what = "cannot write " + to.string();
   const Fd copy{::open(to.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600)};
   if (!copy) return fail_errno(what);
   const std::uint64_t before = length_of(copy.get());
-  while (from < until) {
-    const auto text = read(from, std::min(digested_bytes, until - from));
+  while (from < end_.length) {
+    const auto text = read(from, digested_bytes);
     FDSM_TRY(text);
     if (text->empty()) break;
     if (!write_at(copy.get(), length_of(copy.get()), *text)) {

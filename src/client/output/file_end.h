@@ -31,8 +31,8 @@ class AppendedFile {
   /// Fewer at the file's end.
   [[nodiscard]] Result<std::string> read(std::uint64_t from, std::uint64_t bytes) const;
   [[nodiscard]] Result<> sync() const;
-  /// Appends those bytes to that file.
-  [[nodiscard]] Result<> copy(std::uint64_t from, std::uint64_t until, const std::filesystem::path& to) const;
+  /// Appends it to that file.
+  [[nodiscard]] Result<> copy_tail(std::uint64_t from, const std::filesystem::path& to) const;
   [[nodiscard]] Result<> replace_tail(std::uint64_t from, std::string_view text) const;
 
  private:

@@ -14,7 +14,7 @@ struct FileRecord {
   std::uint64_t work = 0;
   std::uint64_t file_id = 0;
   std::uint64_t step = 0;
-  FileEnd end;  ///< An empty file has rotation::mark() in place of its digest.
+  FileEnd end;
 };
 
 struct FoundRecord : FileRecord {

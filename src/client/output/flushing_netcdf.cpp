@@ -77,7 +77,7 @@ class Netcdf {
 
   /// Leaves the file in the mode that it was in, or the program's own nc_enddef would fail.
   [[nodiscard]] int flush(int file) const {
-    const rewritten_files::Redefinition may_move_data;
+    const rewritten_files::Rearrangement may_move_data;
     const int ended = end_definitions_(file);
     if (ended != 0 && ended != not_in_define_mode) return ended;
     const int synced = sync_(file);

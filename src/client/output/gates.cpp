@@ -36,6 +36,7 @@ enum class Role : std::uint8_t {
   closes_pnetcdf,
   opens_hdf5,
   flushes_hdf5,
+  tidies_hdf5,
   unsynchronises_streams,
 };
 
@@ -78,6 +79,11 @@ Role role_of(std::string_view name) {
                                                         {"nc__enddef", Role::ends_definitions},
                                                         {"nc_close", Role::ends_definitions},
                                                         {"nc_abort", Role::ends_definitions},
+                                                        {"H5Fclose", Role::tidies_hdf5},
+                                                        {"H5Idec_ref", Role::tidies_hdf5},
+                                                        {"H5Dflush", Role::tidies_hdf5},
+                                                        {"H5Gflush", Role::tidies_hdf5},
+                                                        {"H5Oflush", Role::tidies_hdf5},
                                                         {"H5Dwrite_multi", Role::other},
                                                         {"_Z", Role::unsynchronises_streams}});
   for (const auto& [prefix, role] : roles) {
@@ -127,6 +133,7 @@ long note_call(const Gate& gate, long first) {
     case Role::other:
     case Role::opens_hdf5:
     case Role::flushes_hdf5:
+    case Role::tidies_hdf5:
     case Role::opens_netcdf:
     case Role::awaits_requests:
     case Role::cancels_requests:
@@ -209,8 +216,9 @@ extern "C" {
   // It ends with the same bytes as a plain file, which a checkpoint can save.
   if (gate.role == Role::opens_netcdf && (b & flushing::saved_at_close) == flushing::saved_at_close)
     b &= ~flushing::saved_at_close;
-  std::optional<rewritten_files::Redefinition> may_move_data;
-  if (gate.role == Role::ends_definitions && is_redefined[slot_of(a)].exchange(false))
+  std::optional<rewritten_files::Rearrangement> may_move_data;
+  if (gate.role == Role::flushes_hdf5 || gate.role == Role::tidies_hdf5 ||
+      (gate.role == Role::ends_definitions && is_redefined[slot_of(a)].exchange(false)))
     may_move_data.emplace();
   const long result = at<long(long, ...)>(gate.function)(note_call(gate, a), b, c, d, e, f, rest, x, y, z);
   return gate.role == Role::flushes_hdf5 && static_cast<int>(result) >= 0 ? note_flush(gate, a) : result;
@@ -309,8 +317,6 @@ void set_up() {
   });
   loads_seen = loads;
 }
-
-bool is_within() { return depth != 0; }
 
 bool has_written_since_fork(std::string_view name) {
   const Written* file = written;

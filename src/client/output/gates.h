@@ -9,8 +9,6 @@ namespace fdsm::gates {
 /// For the calls that the loaded objects make to each other. It is cheap unless one has been loaded since.
 void set_up();
 
-/// Whether this thread is in such a call.
-[[nodiscard]] bool is_within();
 /// Whether this process, since it was forked, has written through a gate to the file that the library knows
 /// by this name. Call it while the gates are closed.
 [[nodiscard]] bool has_written_since_fork(std::string_view name);

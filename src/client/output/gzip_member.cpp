@@ -5,7 +5,6 @@
 #include <array>
 
 #include "client/connection/process.h"
-#include "client/output/file_bytes.h"
 #include "client/output/flushing.h"
 
 namespace fdsm {
@@ -24,35 +23,15 @@ std::string ending_of(const z_stream& stream) {
   return empty_last_block + std::string{reinterpret_cast<const char*>(trailer.data()), sizeof trailer};
 }
 
-/// Not linked, since whatever the library needs would come before a plugin's own copy.
-void* load_zlib() { return ::dlopen("libz.so.1", RTLD_NOW | RTLD_LOCAL); }
-
 }  // namespace
-
-bool unpack_gzip(const std::filesystem::path& from, const std::filesystem::path& to) {
-  void* const library = load_zlib();
-  if (library == nullptr) return false;
-  const flushing::Runtime zlib{library};
-  gzFile packed = zlib.find<gzFile(const char*, const char*)>("gzopen")(from.c_str(), "re");
-  if (packed == nullptr) return false;
-  const AtExit closed{[&] { zlib.find<decltype(::gzclose)>("gzclose")(packed); }};
-  ::unlink(to.c_str());
-  const Fd plain{::open(to.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
-  std::string chunk(chunk_bytes, '\0');
-  while (const int count = zlib.find<decltype(::gzread)>("gzread")(packed, chunk.data(), chunk_bytes)) {
-    if (count < 0 ||
-        !write_at(plain.get(), length_of(plain.get()), {chunk.data(), static_cast<std::size_t>(count)}))
-      return false;
-  }
-  return true;
-}
 
 Result<std::optional<OpenMember>> open_gzip_member(const AppendedFile& file, std::uint64_t from,
                                                    std::uint64_t until) {
   const auto head = file.read(from, signature.size());
   FDSM_TRY(head);
   if (*head != signature || until < from + signature.size()) return std::nullopt;
-  void* const library = load_zlib();
+  // Not linked, since whatever the library needs would come before a plugin's own copy.
+  void* const library = ::dlopen("libz.so.1", RTLD_NOW | RTLD_LOCAL);
   if (library == nullptr) return fail("a gzip file cannot be kept without libz.so.1; install zlib");
   const flushing::Runtime zlib{library};
   auto* const unpack = zlib.find<decltype(::inflate)>("inflate");

@@ -16,8 +16,4 @@ struct OpenMember {
 [[nodiscard]] Result<std::optional<OpenMember>> open_gzip_member(const AppendedFile& file, std::uint64_t from,
                                                                  std::uint64_t until);
 
-/// Into a file of its own. False if that has failed.
-[[nodiscard]] bool unpack_gzip(const std::filesystem::path& from, const std::filesystem::path& to);
-inline constexpr std::string_view empty_gzip_member{"\x1f\x8b\x08\0\0\0\0\0\0\3\3\0\0\0\0\0\0\0\0\0", 20};
-
 }  // namespace fdsm

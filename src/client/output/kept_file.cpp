@@ -11,6 +11,7 @@
 #include "client/output/flushing.h"
 #include "client/output/gzip_member.h"
 #include "client/output/relays.h"
+#include "client/output/rotation.h"
 #include "job/record.h"
 #include "system/files.h"
 
@@ -33,7 +34,7 @@ Result<> set_tail_aside(const AppendedFile& file, const std::filesystem::path& p
                         bool in_doubt) {
   const std::filesystem::path aside = beside(path, ".fdsm-cut");
   if (in_doubt) {
-    return file.copy(from, file.end().length, aside).map([&] {
+    return file.copy_tail(from, aside).map([&] {
       say(path.native(), " is cut back, and the rest is at the end of ", aside.native());
     });
   }
@@ -42,7 +43,7 @@ Result<> set_tail_aside(const AppendedFile& file, const std::filesystem::path& p
   std::error_code missing;
   const std::uint64_t used = std::filesystem::file_size(aside, missing);
   if ((missing ? 0 : used) + file.end().length - from <= most_bytes)
-    std::ignore = file.copy(from, file.end().length, aside);
+    std::ignore = file.copy_tail(from, aside);
   return {};
 }
 
@@ -121,17 +122,6 @@ Result<bool> KeptFile::cut(const AppendedFile& file, std::uint64_t length, bool 
   return true;
 }
 
-Result<bool> KeptFile::undo_rotation(const AppendedFile& file, const rotation::Saved& saved) const {
-  const auto header = own_gzip_header(file);
-  FDSM_TRY(header);
-  auto undone = rotation::undo(path_, saved);
-  if (!undone || !*undone || saved.end.length == 0) return undone;
-  kept_->first_own_byte = saved.end.length;
-  const auto refilled = AppendedFile::open(path_, O_RDWR);
-  FDSM_TRY(refilled);
-  return refilled->replace_tail(saved.end.length, *header).map([] { return true; });
-}
-
 Result<FileEnd> KeptFile::adopt(const AppendedFile& file) const {
   const auto header = own_gzip_header(file);
   FDSM_TRY(header);
@@ -171,16 +161,16 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         const std::array<std::uint64_t, 3> restore{cluster_of(self), job.attempt, job.restore};
         const bool same_run = is_of_this_run(noted, self, job);
         if (std::exchange(noted.restore, restore) == restore) return {};
-        const auto as_found = or_refusal(AppendedFile::open(path_, O_RDONLY));
-        ARRAYS_TRY(as_found);
+        const auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
+        ARRAYS_TRY(file);
         const bool is_new = noted.file_id == 0;
-        const bool only_ours = noted.rank != FileNote::several && (!is_new || as_found->end().length == 0);
+        const bool only_ours = noted.rank != FileNote::several && (!is_new || file->end().length == 0);
         const auto rank = static_cast<std::uint32_t>(self.place->rank);
         const FileRecords saved{reserve, job, self.link->lease()};
         auto records = saved.of_file(key_, noted.file_id, only_ours ? std::optional{rank} : std::nullopt);
         ARRAYS_TRY(records);
-        if (is_new && records->empty() && as_found->end().length != 0)
-          records = saved.of_moved_file(path_, name_, *as_found, rank);
+        if (is_new && records->empty() && file->end().length != 0)
+          records = saved.of_moved_file(path_, name_, *file, rank);
         ARRAYS_TRY(records);
         const auto of_others =
             std::erase_if(*records, [&](const FileRecord& record) { return record.work != noted.work; });
@@ -194,18 +184,15 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         const FileEnd end = records->empty() ? noted.first : records->front().end;
         const bool is_known = !is_new || !records->empty();
         Checked<bool> fits = is_known && !(was_left && records->empty());
-        const bool is_current = records->empty() || !records->front().is_outdated;
-        const auto was_rotated =
-            *fits && !is_new && is_current
-                ? or_refusal(undo_rotation(
-                      *as_found, {end, records->empty() ? 0 : end.digest, noted.first.inode, same_run}))
-                : false;
-        ARRAYS_TRY(was_rotated);
-        const auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
-        ARRAYS_TRY(file);
         // An empty file has nothing but its note to be known by.
         if (*fits && (is_new || end.length != 0)) fits = or_refusal(file->has_grown_from(end));
         ARRAYS_TRY(fits);
+        if (const auto rotated =
+                !*fits && !is_new && same_run && end.length != 0 ? find_rotated(path_, end) : std::nullopt) {
+          return arrays::refuse(path_.string() + " has been renamed to " + rotated->string() +
+                                " since the checkpoint, so steps would be lost or come twice; move it back, "
+                                "and go on with --continue");
+        }
         const bool has_others_output =
             *fits && others_first && file->end().length > std::max(*others_first, end.length);
         if (has_others_output && *others_first != end.length) {
@@ -214,7 +201,7 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
                                 beside(path_, ".fdsm").string() +
                                 " to have all that set aside, and give each job a file of its own");
         }
-        const bool is_outdated = *fits && !is_current;
+        const bool is_outdated = *fits && !records->empty() && records->front().is_outdated;
         if (!*fits || has_others_output || is_outdated) {
           if (is_outdated) {
             say(path_.native(), " is not cut back, since another program has taken the checkpoint of step ",
@@ -229,7 +216,6 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
             say(path_.native(),
                 " is not cut back, since the checkpoint comes from another job, whose output it holds");
           }
-          rotation::forget(path_);
           noted.file_id = new_file_id(name_);
           noted.first_step = job.step;
           return or_refusal(adopt(*file)).map([&](const FileEnd& now) { noted.begin_at(now, file->end()); });
@@ -240,11 +226,10 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
           noted.first = end;
           noted.first_step = job.step;
         }
-        noted.first.inode = file->end().inode;
         const bool in_doubt =
             !same_run || records->empty() || records->front().step != job.step || end.length == 0;
         return or_refusal(cut(*file, end.length, in_doubt)).map([&](bool changed) {
-          noted.was_cut = changed || *was_rotated ? 1 : 0;
+          noted.was_cut = changed ? 1 : 0;
         });
       });
   ARRAYS_TRY(note);
@@ -254,9 +239,7 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
   if (had_failed) kept_->forget_failure();
   work_ = note->work;
   file_id_ = note->file_id;
-  return or_refusal(AppendedFile::open(path_, O_RDONLY)).map([&](const AppendedFile& file) {
-    kept_->note_end(file.end());
-  });
+  return {};
 }
 
 Result<> KeptFile::check_no_relay(std::uint64_t length) {
@@ -271,10 +254,8 @@ Result<> KeptFile::check_no_relay(std::uint64_t length) {
 }
 
 Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t step) {
-  const auto elsewhere = rotation::followed(*kept_);
-  const auto file = or_refusal(AppendedFile::open(elsewhere.value_or(path_), O_RDONLY));
+  const auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
   ARRAYS_TRY(file);
-  if (!elsewhere && (file->end().length != 0 || kept_->last_end().inode == 0)) kept_->note_end(file->end());
   ARRAYS_TRY(or_refusal(check_no_relay(file->end().length)));
   ARRAYS_TRY(or_refusal(kept_->sync(*file)));
   if (file->end().inode != named_inode_ && !sync_name(path_))
@@ -285,7 +266,6 @@ Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t s
     if (!job) return arrays::refuse(last_error(), raw(job.error()));
     const auto note = change_note(self, path_, work_of(self, *job), [&](FileNote& noted, auto) {
       if (noted.file_id != 0) return Checked<void>{};
-      rotation::forget(path_);
       noted.file_id = new_file_id(name_);
       noted.first = file->end();
       noted.first_step = step;
@@ -295,8 +275,7 @@ Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t s
     work_ = note->work;
     file_id_ = note->file_id;
   }
-  FileRecord record{work_, file_id_, step, file->end()};
-  if (record.end.length == 0) record.end.digest = rotation::mark(path_);
+  const FileRecord record{work_, file_id_, step, file->end()};
   return store.put(key_, &record, step);
 }
 

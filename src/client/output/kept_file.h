@@ -6,7 +6,7 @@
 #include <filesystem>
 
 #include "client/output/file_end.h"
-#include "client/output/rotation.h"
+#include "client/output/kept_paths.h"
 #include "client/reserve/rank_store.h"
 #include "record/record.h"
 
@@ -35,8 +35,6 @@ class KeptFile {
   [[nodiscard]] Result<bool> cut(const AppendedFile& file, std::uint64_t length, bool in_doubt) const;
   /// The same for one of which nothing is to go. Returns its end.
   [[nodiscard]] Result<FileEnd> adopt(const AppendedFile& file) const;
-  /// Says whether there was any.
-  [[nodiscard]] Result<bool> undo_rotation(const AppendedFile& file, const rotation::Saved& saved) const;
   /// What a compressor of this process has written, and will not write again.
   [[nodiscard]] Result<std::string> own_gzip_header(const AppendedFile& file) const;
   [[nodiscard]] Result<> check_no_relay(std::uint64_t length);

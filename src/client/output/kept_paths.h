@@ -44,12 +44,6 @@ class KeptPath {
   [[nodiscard]] Result<> sync(const AppendedFile& file);
   void forget_failure() { failure_ = 0; }
 
-  /// As it was when last seen under its name.
-  [[nodiscard]] FileEnd last_end() const { return {last_length_, last_digest_, last_inode_}; }
-  void note_end(const FileEnd& end) {
-    std::tie(last_length_, last_digest_, last_inode_) = std::tie(end.length, end.digest, end.inode);
-  }
-
   /// This process has written nothing before that.
   std::atomic<std::uint64_t> first_own_byte;
   Appender appender;
@@ -64,9 +58,6 @@ class KeptPath {
   static const int hears_exit;
   const std::filesystem::path path_;
   std::atomic<int> failure_ = 0;
-  std::atomic<std::uint64_t> last_length_ = 0;
-  std::atomic<std::uint64_t> last_digest_ = 0;
-  std::atomic<std::uint64_t> last_inode_ = 0;
   KeptPath* older_ = nullptr;
 };
 

@@ -3,18 +3,13 @@
 #include <map>
 #include <set>
 
+#include "client/output/file_bytes.h"
 #include "system/files.h"
 
 namespace fdsm {
 namespace {
 
 namespace fs = std::filesystem;
-
-void for_each_in(const fs::path& folder, const auto& visit) {
-  std::error_code error;
-  for (fs::directory_iterator next{folder, error}; !error && next != end(next); next.increment(error))
-    visit(next->path());
-}
 
 /// What it has open for writing, by the names in /proc.
 std::set<std::string> outputs_of(const fs::path& process) {

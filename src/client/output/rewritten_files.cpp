@@ -6,7 +6,6 @@
 #include "client/connection/process.h"
 #include "client/interpose/interposed.h"
 #include "client/output/file_bytes.h"
-#include "client/output/gates.h"
 #include "client/output/library_files.h"
 #include "client/output/shared_hdf5_files.h"
 #include "client/output/undo_file.h"
@@ -18,13 +17,11 @@ namespace {
 
 constinit std::atomic<pid_t> stepper{0};
 constinit std::atomic<bool> is_loaded{false};
-constinit thread_local bool redefines = false;
+constinit thread_local int rearrangements = 0;
+constinit thread_local bool has_passing_undo = false;
 
-/// Another process's checkpoint cannot end an undo file, so such a one must at least see its own flushes.
 bool may_be_restarted() {
-  if (stepper == ::getpid()) return true;
-  return gates::is_within() &&
-         (stepper != 0 || job::Ticket::from_environment().value_or(job::Ticket{}).attempt > 1);
+  return stepper != 0 || job::Ticket::from_environment().value_or(job::Ticket{}).attempt > 1;
 }
 
 bool has_at(int descriptor, off_t at, std::string_view signature) {
@@ -47,7 +44,7 @@ struct OpenFile {
   bool is_torn = false;  ///< By a write that has failed.
   bool has_no_room_beside = false;
   int sync_failure = 0;  ///< The kernel reports it only once.
-  pid_t redefiner = 0;
+  pid_t rearranger = 0;
   std::optional<UndoFile> undo;
 
   /// Makes an undo file if it needs one.
@@ -55,7 +52,8 @@ struct OpenFile {
     is_unsynced = true;
     if (undo || has_no_room_beside || !may_be_restarted()) return {};
     if (!format) format = signature_of(mark.fd());
-    if (!format || (format == Format::classic_netcdf && !redefines)) return {};
+    const bool is_passing = format == Format::classic_netcdf || stepper != ::getpid();
+    if (!format || (is_passing && rearrangements == 0)) return {};
     if (!mark.intact() || status_behind(mark.fd()).st_nlink == 0) return {};
     auto begun = UndoFile::begin(mark.fd(), !is_new);
     if (!begun) {
@@ -65,7 +63,8 @@ struct OpenFile {
       return has_no_room_beside || cause == EEXIST ? Result<>{} : fail(begun.error());
     }
     step_in_front_of_exits();
-    redefiner = format == Format::classic_netcdf ? ::gettid() : 0;
+    rearranger = is_passing ? ::gettid() : 0;
+    has_passing_undo |= is_passing;
     undo = std::move(*begun);
     return {};
   }
@@ -200,6 +199,19 @@ int close_file(int descriptor) {
   return settled ? closed : fail_call(settled.error());
 }
 
+void follow(int descriptor, const char* path, std::optional<Format> format, bool is_empty) {
+  Slot& slot = take_slot();
+  const std::lock_guard lock{slot.mutex};
+  slot.file = {};
+  slot.file.mark = FileMark{descriptor};
+  slot.file.name = path;
+  slot.file.format = format;
+  slot.file.is_new = is_empty;
+  slot.user = ::getpid();
+  slot.file.is_unsynced = true;
+  slot.descriptor = descriptor;
+}
+
 /// All that a shared HDF5 writes are its files, though only the first part of each has a signature.
 template <bool is_shared_hdf5>
 int open_file(const char* path, int flags, mode_t mode) {
@@ -214,15 +226,9 @@ int open_file(const char* path, int flags, mode_t mode) {
   if (const Result<> whole = format ? UndoFile::recover(descriptor) : Result<>{}; !whole)
     return ::close(descriptor), fail_call(whole.error());
   if (access != O_RDWR || (!format && !is_empty)) return descriptor;
-  Slot& slot = take_slot();
-  const std::lock_guard lock{slot.mutex};
-  slot.file = {};
-  slot.file.mark = FileMark{descriptor};
-  slot.file.name = path;
-  slot.file.format = format;
-  slot.file.is_new = is_empty;
-  slot.user = ::getpid();
-  return slot.descriptor = descriptor;
+  UndoFile::recover_folder(path_behind(descriptor).parent_path());
+  follow(descriptor, path, format, is_empty);
+  return descriptor;
 }
 
 }  // namespace
@@ -248,7 +254,17 @@ void watch(const LoadedObject& object) {
 
 bool has_library() { return is_loaded; }
 bool has_opened_any() { return newest != nullptr; }
-void note_steps() { stepper = ::getpid(); }
+
+void note_steps() {
+  if (stepper.exchange(::getpid()) != 0 || !is_loaded) return;
+  // Those that were opened before this library was loaded.
+  flushing::for_each_open_file([](flushing::Inode, int descriptor) {
+    if (const auto format = slot_of(descriptor) == nullptr ? signature_of(descriptor) : std::nullopt)
+      follow(descriptor, path_behind(descriptor).c_str(), format, false);
+  });
+  if (std::error_code ignored; job::Ticket::from_environment().value_or(job::Ticket{}).rank == 0)
+    UndoFile::recover_folder(std::filesystem::current_path(ignored));
+}
 
 bool is_hdf5(int descriptor) {
   const off_t length = status_behind(descriptor).st_size;
@@ -290,13 +306,13 @@ void keep_all() {
   }
 }
 
-Redefinition::Redefinition() { redefines = true; }
+Rearrangement::Rearrangement() { ++rearrangements; }
 
-Redefinition::~Redefinition() {
-  redefines = false;
+Rearrangement::~Rearrangement() {
+  if (--rearrangements != 0 || !std::exchange(has_passing_undo, false)) return;
   // A failure comes again at the next checkpoint.
   std::ignore = for_each_own([](OpenFile& file) {
-    return file.undo && file.redefiner == ::gettid() && !file.is_torn ? file.settle(false) : Result<>{};
+    return file.undo && file.rearranger == ::gettid() && !file.is_torn ? file.settle(false) : Result<>{};
   });
 }
 

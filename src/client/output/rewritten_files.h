@@ -28,13 +28,14 @@ void note_steps();
 /// The process ends with success. Takes no lock and allocates nothing.
 void keep_all();
 
-/// Around a call that may move a classic file's data. Any other write to one bears a kill as it is.
-class Redefinition {
+/// Around a call that may move a classic file's data, or write HDF5's metadata. A classic file has an undo
+/// file only during one. So has any file of a process that takes no checkpoints, since none could end that.
+class Rearrangement {
  public:
-  Redefinition();
-  Redefinition(const Redefinition&) = delete;
-  Redefinition& operator=(const Redefinition&) = delete;
-  ~Redefinition();
+  Rearrangement();
+  Rearrangement(const Rearrangement&) = delete;
+  Rearrangement& operator=(const Rearrangement&) = delete;
+  ~Rearrangement();
 };
 
 }  // namespace fdsm::rewritten_files

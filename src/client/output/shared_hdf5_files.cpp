@@ -8,17 +8,13 @@
 #include "client/output/library_files.h"
 #include "client/output/undo_file.h"
 #include "job/participant.h"
-#include "system/clock.h"
 #include "system/files.h"
 
 namespace fdsm::shared_hdf5_files {
 namespace {
 
-using namespace std::chrono_literals;
-
 using Handle = std::uintptr_t;  ///< A pointer or an int, by the make of MPI.
 constexpr int some_error = 16;  ///< A valid class in each.
-constexpr Duration between_signs_of_life = 10s;
 
 template <class... Arguments>
 int mpi(const char* name, Arguments... arguments) {
@@ -35,16 +31,16 @@ struct SharedFile {
   Fd own;  ///< Empty if MPI's name for it is no path, or its folder is not writable.
   std::uint64_t whole_length = 0;
   std::optional<UndoFile> undo;
-  Time last_sign_of_life = boot_time();
 
   [[nodiscard]] std::filesystem::path undo_path() const { return UndoFile::path_for(own.get()); }
 
+  /// Around each change, so that any later one is known to be somebody else's.
+  void touch() const {
+    if (own) ::utimensat(AT_FDCWD, undo_path().c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+  }
+
   [[nodiscard]] Result<> before_change(std::uint64_t from, std::uint64_t until) {
     if (!own) return {};
-    if (boot_time() > last_sign_of_life + between_signs_of_life) {
-      last_sign_of_life = boot_time();
-      ::utimensat(AT_FDCWD, undo_path().c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
-    }
     if (from >= std::min(until, whole_length)) return {};
     if (!undo) {
       auto joined = UndoFile::join(own.get(), whole_length);
@@ -96,35 +92,54 @@ int open_file(Handle sharers, const char* path, int mode, Handle hints, void** f
       !flushing::all_of_mpi_flush(std::strtoul(ranks, nullptr, 10)))
     return code;
   SharedFile& shared = files()[*file] = {sharers, Fd{::open(path, O_RDONLY | O_CLOEXEC)}};
+  UndoFile::recover_folder(shared.undo_path().parent_path());
   if (::access(shared.undo_path().parent_path().c_str(), W_OK) != 0) shared.own.reset();
   return settle(*file, 0);
+}
+
+/// Of its view. HDF5's count in bytes, and a view never goes backwards.
+Result<> before_bytes(void* file, long long from, long long to) {
+  constexpr std::uint64_t most_skipped_bytes = 64 << 10;
+  SharedFile& shared = files().at(file);
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+  mpi("MPI_File_get_byte_offset", file, from, &first);
+  mpi("MPI_File_get_byte_offset", file, to, &last);
+  if (first >= shared.whole_length ||
+      last - first <= static_cast<std::uint64_t>(to - from) + most_skipped_bytes)
+    return shared.before_change(first, last + 1);
+  const long long middle = from + (to - from) / 2;
+  return before_bytes(file, from, middle).and_then([&] { return before_bytes(file, middle + 1, to); });
 }
 
 int before_write(void* file, long long place, int count, Handle type) {
   long long bytes = 0;
   mpi("MPI_Type_size_x", type, &bytes);
   if (!files().contains(file) || count * bytes <= 0) return 0;
-  // HDF5's views count in bytes, and a view never goes backwards.
-  std::uint64_t first = 0;
-  std::uint64_t last = 0;
-  mpi("MPI_File_get_byte_offset", file, place, &first);
-  mpi("MPI_File_get_byte_offset", file, place + count * bytes - 1, &last);
-  return code_of(files().at(file).before_change(first, last + 1));
+  return code_of(before_bytes(file, place, place + count * bytes - 1));
+}
+
+template <class... Arguments>
+int change(const char* name, void* file, Arguments... arguments) {
+  if (files().contains(file)) files().at(file).touch();
+  const int code = mpi(name, file, arguments...);
+  if (files().contains(file)) files().at(file).touch();
+  return code;
 }
 
 /// One that may not write still makes the call, for which the others may wait.
 template <bool together>
 int write_file(void* file, long long place, const void* data, int count, Handle type, void* status) {
   const int refusal = before_write(file, place, count, type);
-  const int code = mpi(together ? "MPI_File_write_at_all" : "MPI_File_write_at", file, place, data,
-                       refusal != 0 ? 0 : count, type, status);
+  const int code = change(together ? "MPI_File_write_at_all" : "MPI_File_write_at", file, place, data,
+                          refusal != 0 ? 0 : count, type, status);
   return refusal != 0 ? refusal : code;
 }
 
 int resize_file(void* file, std::uint64_t length) {
   if (length == 0) return settle(file, mpi("MPI_File_set_size", file, length));
   const int saved = files().contains(file) ? code_of(files().at(file).before_change(length, UINT64_MAX)) : 0;
-  const int code = mpi("MPI_File_set_size", file, length);
+  const int code = change("MPI_File_set_size", file, length);
   return code != 0 ? code : saved;
 }
 

@@ -1,28 +1,35 @@
 #include "client/output/undo_file.h"
 
 #define XXH_INLINE_ALL
+#include <sys/file.h>
 #include <xxhash.h>
 
 #include <ranges>
 
 #include "client/connection/process.h"
 #include "client/output/file_bytes.h"
+#include "client/output/library_files.h"
 #include "job/participant.h"
 #include "system/files.h"
 
 namespace fdsm {
 namespace {
 
+constexpr const char* ending = ".fdsm-undo";
 constexpr std::uint64_t piece_bytes = 64 << 10;
 constexpr std::uint64_t most_pieces_ahead = 256;
 constexpr std::size_t most_witnessed_bytes = 4096;
-/// By which a network file system may date a write later than it was made.
-constexpr time_t seconds_of_write_back = 60;
+/// HDF5's mark of an open file lies in these, and h5clear changes it.
+constexpr std::size_t marked_bytes = 48;
+/// Between a sharer's touch of the undo file and the write in which it may be killed.
+constexpr std::int64_t nanoseconds_to_write = 1'000'000'000;
+
+std::int64_t nanoseconds_of(const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
 
 /// Each locks one byte. On a file system with no locks, both always succeed.
 enum class Holder : std::uint8_t { writer, mender };
 bool lock(const Fd& file, Holder holder, short type) {
-  flock byte{.l_type = type, .l_whence = SEEK_SET, .l_start = raw(holder), .l_len = 1, .l_pid = 0};
+  struct flock byte{.l_type = type, .l_whence = SEEK_SET, .l_start = raw(holder), .l_len = 1, .l_pid = 0};
   while (::fcntl(file.get(), holder == Holder::mender ? F_OFD_SETLKW : F_OFD_SETLK, &byte) != 0) {
     if (errno != EINTR) return errno != EAGAIN;
   }
@@ -35,9 +42,7 @@ UndoFile::Piece UndoFile::Piece::of(std::uint64_t at, std::string_view text) {
   return {at, text.size(), text.empty() ? 0 : XXH3_64bits_withSeed(text.data(), text.size(), at)};
 }
 
-std::filesystem::path UndoFile::path_for(int descriptor) {
-  return beside(path_behind(descriptor), ".fdsm-undo");
-}
+std::filesystem::path UndoFile::path_for(int descriptor) { return beside(path_behind(descriptor), ending); }
 
 Result<> UndoFile::make(int flags, std::uint64_t length) {
   own_.reset(::open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC | flags, 0600));
@@ -45,8 +50,14 @@ Result<> UndoFile::make(int flags, std::uint64_t length) {
   lock(own_, Holder::writer, F_RDLCK);
   const job::Ticket ticket = job::Ticket::from_environment().value_or(job::Ticket{});
   head_.cluster = ticket.cluster;
+  head_.lineage = lineage;
   head_.attempt = ticket.attempt;
   head_.length = head_.length_before = head_.length_after = length;
+  head_.whole_at = nanoseconds_of(status_behind(descriptor_).st_mtim);
+  for (std::uint64_t at = marked_bytes; Piece & witness : head_.witnesses) {
+    if (at < length) witness = piece_at(at, std::min(most_witnessed_bytes, length - at));
+    at += length / head_.witnesses.size();
+  }
   is_saved_.resize((length + piece_bytes - 1) / piece_bytes);
   return {};
 }
@@ -56,7 +67,6 @@ Result<UndoFile> UndoFile::begin(int descriptor, bool durable) {
   undo.durable_ = durable;
   ::unlink(undo.path_.c_str());
   FDSM_TRY(undo.make(O_EXCL, length_of(descriptor)));
-  undo.head_.witnesses[0] = undo.piece_at(0, most_witnessed_bytes);
   return undo;
 }
 
@@ -117,6 +127,8 @@ Result<> UndoFile::save(std::uint64_t from, std::uint64_t until) {
 }
 
 Result<> UndoFile::before_change(std::uint64_t from, std::uint64_t until, std::uint64_t length) {
+  if (!own_) own_.reset(::open(path_.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+  if (!own_) return errno == ENOENT ? Result<>{} : fail_errno("cannot write " + path_.string());
   head_.length_after = length;
   for (Piece& witness : head_.witnesses) {
     if (from < witness.at + witness.bytes && witness.at < until) witness = {};
@@ -130,12 +142,16 @@ Result<> UndoFile::before_write(std::uint64_t at, std::uint64_t bytes) {
 }
 
 void UndoFile::after_change(std::uint64_t at, std::string_view written) {
-  auto& [first, last] = head_.witnesses;
-  if (first.bytes == 0) first = piece_at(0, most_witnessed_bytes);
-  if (!written.empty()) last = Piece::of(at, written.substr(0, most_witnessed_bytes));
+  auto& witnesses = head_.witnesses;
+  if (witnesses[0].bytes == 0) witnesses[0] = piece_at(marked_bytes, most_witnessed_bytes);
+  if (!written.empty() && at >= marked_bytes)
+    witnesses[at < head_.length ? 1 : 2] = Piece::of(at, written.substr(0, most_witnessed_bytes));
   if (!written.empty()) head_.length_after = std::max(head_.length_before, at + written.size());
   head_.length_before = head_.length_after;
   std::ignore = write_at(own_.get(), 0, stored(head_));
+  // A program that has many files open needs the descriptors itself.
+  constexpr int share_of_descriptors = 32;
+  if (own_.get() > ::getdtablesize() / share_of_descriptors) own_.reset();
 }
 
 UndoFile::Piece UndoFile::piece_at(std::uint64_t at, std::uint64_t bytes) const {
@@ -144,23 +160,40 @@ UndoFile::Piece UndoFile::piece_at(std::uint64_t at, std::uint64_t bytes) const 
 
 Result<> UndoFile::before_resize(std::uint64_t length) { return before_change(length, UINT64_MAX, length); }
 
-bool UndoFile::is_as_left() const {
+bool UndoFile::is_as_left(const Pieces& pieces) const {
   const struct stat file = status_behind(descriptor_);
-  const timespec left = status_behind(own_.get()).st_mtim;
-  if (std::tie(file.st_ctim.tv_sec, file.st_ctim.tv_nsec) <= std::tie(left.tv_sec, left.tv_nsec)) return true;
+  const std::int64_t left = nanoseconds_of(status_behind(own_.get()).st_mtim);
+  if (nanoseconds_of(file.st_ctim) <= left) return true;
+  const bool is_shared = head_.length_after == UINT64_MAX;
+  const std::int64_t changed = nanoseconds_of(file.st_mtim);
+  // An archive may round times down to seconds.
+  if (changed + nanoseconds_of({1, 0}) < head_.whole_at ||
+      (is_shared && nanoseconds_of(file.st_ctim) > left + nanoseconds_to_write))
+    return false;
+  const std::uint64_t length = length_of(descriptor_);
   const auto [least, most] = std::minmax(head_.length_before, head_.length_after);
-  const auto is_there = [&](const Piece& one) { return piece_at(one.at, one.bytes) == one; };
-  return file.st_mtim.tv_sec <= left.tv_sec + seconds_of_write_back &&
-         std::cmp_less_equal(least, file.st_size) && std::cmp_less_equal(file.st_size, most) &&
-         std::ranges::all_of(head_.witnesses, is_there);
+  // HDF5's tools cut off what has not been flushed.
+  if (length != head_.length && (length < least || length > most)) return false;
+  return std::ranges::all_of(head_.witnesses, [&](const Piece& one) {
+    const auto overlaps = [&](const Piece& saved) {
+      return saved.at < one.at + one.bytes && one.at < saved.at + saved.bytes;
+    };
+    return one.at + one.bytes > length || piece_at(one.at, one.bytes) == one ||
+           (is_shared && std::ranges::any_of(pieces | std::views::keys, overlaps));
+  });
 }
 
-Result<> UndoFile::put_back(const std::filesystem::path& target) const {
-  const std::string what = "cannot put back the bytes of " + path_.string();
-  std::vector<std::pair<Piece, std::uint64_t>> pieces;
+bool UndoFile::has_live_writer() const {
+  if (::flock(descriptor_, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) return true;
+  ::flock(descriptor_, LOCK_UN);
+  return !lock(own_, Holder::writer, F_WRLCK);
+}
+
+Result<UndoFile::Pieces> UndoFile::read_pieces() const {
+  Pieces pieces;
   for (std::uint64_t at = sizeof head_;; at += pieces.back().first.bytes) {
     const auto text = read_at(own_.get(), at, sizeof(Piece) + piece_bytes);
-    if (!text) return fail_errno(what);
+    if (!text) return fail_errno("cannot read " + path_.string());
     // What a torn piece was for has not been overwritten.
     const auto piece = from_stored<Piece>(*text);
     if (!piece || piece->bytes == 0 ||
@@ -168,6 +201,11 @@ Result<> UndoFile::put_back(const std::filesystem::path& target) const {
       break;
     pieces.emplace_back(*piece, at += sizeof(Piece));
   }
+  return pieces;
+}
+
+Result<> UndoFile::put_back(const std::filesystem::path& target, const Pieces& pieces) const {
+  const std::string what = "cannot put back the bytes of " + path_.string();
   // From here on the file may be anything between its two states, and a second try must still know it.
   Head head = head_;
   std::tie(head.length_before, head.length_after) =
@@ -202,21 +240,43 @@ Result<> UndoFile::recover(int descriptor) {
   undo.head_ = head.value_or(Head{});
   // A lock may not cross hosts, and a lost host may still hold one. The attempt tells more.
   const bool is_of_this_job = ticket && ticket->cluster == undo.head_.cluster;
-  if (is_of_this_job ? undo.head_.attempt >= ticket->attempt
-                     : !writes || !lock(undo.own_, Holder::writer, F_WRLCK))
-    return {};
+  const bool may_mend = writes || (lineage != 0 && undo.head_.lineage == lineage);
+  if (is_of_this_job ? undo.head_.attempt >= ticket->attempt : !may_mend || undo.has_live_writer()) return {};
   if (head && head->format == Head{}.format && (length_of(descriptor) != 0 || head->length_after == 0)) {
-    if (undo.is_as_left()) {
-      FDSM_TRY(undo.put_back(target));
-    } else {
-      say(target.native(), " has changed since its writer was killed, so its last writes are not undone");
+    const auto pieces = undo.read_pieces();
+    FDSM_TRY(pieces);
+    if (!undo.is_as_left(*pieces)) {
+      const std::string unused = undo.path_.string() + "-unused";
+      if (pieces->empty()) return ::unlink(undo.path_.c_str()), Result<>{};
+      say(target.native(), " has changed since its writer was killed, so its last writes are not undone. ",
+          "If it is the same file, and damaged, copy " + unused + " to " + undo.path_.string());
+      return ::rename(undo.path_.c_str(), unused.c_str()) == 0 ? Result<>{}
+                                                               : fail_errno("cannot write " + unused);
     }
+    FDSM_TRY(undo.put_back(target, *pieces));
   }
   // Emptied first, since NFS only renames a file that is open.
   if (::ftruncate(undo.own_.get(), 0) != 0 || ::fsync(undo.own_.get()) != 0)
     return fail_errno("cannot remove " + undo.path_.string());
   ::unlink(undo.path_.c_str());
   return {};
+}
+
+void UndoFile::recover_folder(const std::filesystem::path& folder) {
+  if (job::Ticket::from_environment().value_or(job::Ticket{}).attempt < 2) return;
+  static constinit std::array<std::atomic<std::size_t>, 256> searched{};
+  if (const std::size_t mark = hash_value(folder); searched[mark % searched.size()].exchange(mark) == mark)
+    return;
+  for_each_in(folder, [&](const std::filesystem::path& path) {
+    if (path.extension() != ending || !path.filename().native().starts_with('.')) return;
+    const std::filesystem::path target = folder / path.stem().native().substr(1);
+    bool is_in_use = false;
+    flushing::for_each_open_file(
+        [&](flushing::Inode, int open) { is_in_use |= path_behind(open) == target; });
+    if (is_in_use) return;
+    const Fd file{::open(target.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC)};
+    if (const Result<> whole = file ? recover(file.get()) : Result<>{}; !whole) say(whole.error().message);
+  });
 }
 
 }  // namespace fdsm

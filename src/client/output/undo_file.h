@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <filesystem>
 #include <string_view>
 #include <vector>
@@ -22,6 +23,8 @@ class UndoFile {
   [[nodiscard]] static std::filesystem::path path_for(int descriptor);
   /// For one that has just been opened. Undoes the changes of a writer who has been killed.
   [[nodiscard]] static Result<> recover(int descriptor);
+  /// Likewise for all there that earlier attempts of this job have left, since this one may begin new files.
+  static void recover_folder(const std::filesystem::path& folder);
 
   [[nodiscard]] Result<> before_write(std::uint64_t at, std::uint64_t bytes);
   [[nodiscard]] Result<> before_resize(std::uint64_t length);
@@ -30,6 +33,9 @@ class UndoFile {
   [[nodiscard]] Result<> save_in_turn(std::uint64_t from, std::uint64_t until);
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+
+  /// Of the job whose rank this process is, once it has attached.
+  static constinit inline std::atomic<std::uint64_t> lineage{0};
 
  private:
   /// The stored form of some bytes of the file. After the head, each is followed by those bytes.
@@ -44,13 +50,16 @@ class UndoFile {
   /// The stored form.
   struct Head {
     std::array<char, 8> format{'f', 'd', 'u', 'n', 'd', 'o', '1', '\n'};
-    std::uint64_t cluster = 0;  ///< These two are zero outside a job.
+    std::uint64_t cluster = 0;  ///< These three are zero outside a job.
     std::uint64_t attempt = 0;
+    std::uint64_t lineage = 0;
     std::uint64_t length = 0;  ///< To go back to.
     // These tell the file from one that somebody else has changed or replaced since.
     std::uint64_t length_before = 0;
     std::uint64_t length_after = 0;
-    std::array<Piece, 2> witnesses;  ///< Its first bytes, and those last written.
+    std::int64_t whole_at = 0;  ///< Its time of modification then, in nanoseconds.
+    /// Samples. One that is not shared has its first bytes, its last write and its last overwrite among them.
+    std::array<Piece, 8> witnesses;
   };
 
   explicit UndoFile(int descriptor) : descriptor_(descriptor), path_(path_for(descriptor)) {}
@@ -58,8 +67,12 @@ class UndoFile {
   [[nodiscard]] Result<> before_change(std::uint64_t from, std::uint64_t until, std::uint64_t length);
   [[nodiscard]] Result<> save(std::uint64_t from, std::uint64_t until);
   [[nodiscard]] Piece piece_at(std::uint64_t at, std::uint64_t bytes) const;
-  [[nodiscard]] bool is_as_left() const;
-  [[nodiscard]] Result<> put_back(const std::filesystem::path& target) const;
+  /// Each with where its bytes lie.
+  using Pieces = std::vector<std::pair<Piece, std::uint64_t>>;
+  [[nodiscard]] Result<Pieces> read_pieces() const;
+  [[nodiscard]] bool is_as_left(const Pieces& pieces) const;
+  [[nodiscard]] bool has_live_writer() const;
+  [[nodiscard]] Result<> put_back(const std::filesystem::path& target, const Pieces& pieces) const;
 
   int descriptor_;  ///< Of the file that is changed.
   std::filesystem::path path_;

@@ -4,7 +4,6 @@
 
 #include "client/mapping.h"
 #include "client/output/rewritten_files.h"
-#include "client/output/rotation.h"
 #include "client/output/unseen_failures.h"
 #include "job/participant.h"
 
@@ -53,10 +52,7 @@ Result<> begin_with(const NodeLink& link, const Result<bool>& sees_new_threads) 
 
 Result<> begin(const NodeLink& link) {
   const Result<bool> sees_new_threads = prepare_for_guard();
-  if (sees_new_threads) {
-    rotation::watch_renames();
-    watch_unseen_failures();
-  }
+  if (sees_new_threads) watch_unseen_failures();
   return begin_with(link, sees_new_threads);
 }
 

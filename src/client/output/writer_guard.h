@@ -6,7 +6,7 @@
 
 namespace fdsm::writer_guard {
 
-/// For a process that keeps a file. It also puts the library in front of `write` and `rename`.
+/// For a process that keeps a file. It also puts the library in front of `write`.
 /// A tool that rules out a mapping rules this out too.
 [[nodiscard]] Result<> begin(const NodeLink& link);
 /// At each restore and checkpoint, for one that may write NetCDF or HDF5 files with no other guard.
