@@ -1,6 +1,6 @@
 add_library(fdsm_sim STATIC
-  campaign.cpp faults.cpp trial.cpp
-  checks/counter_history.cpp checks/ledger.cpp checks/register_history.cpp checks/witness.cpp
+  campaign.cpp faults.cpp trial.cpp wear.cpp
+  checks/copies.cpp checks/counter_history.cpp checks/ledger.cpp checks/register_history.cpp checks/witness.cpp
   programs/clients.cpp programs/job.cpp programs/job_record.cpp programs/lifetime.cpp programs/racer.cpp
   programs/interior.cpp programs/roaming.cpp
   world/cluster.cpp world/disk.cpp world/fabric.cpp world/machine.cpp world/memory.cpp world/process.cpp

@@ -8,11 +8,10 @@
 namespace fdsm::sim {
 namespace {
 
-const std::map<std::string, Weather> weathers{{"calm", Weather::calm},
-                                              {"one-failure", Weather::one_failure},
-                                              {"overload", Weather::overload},
-                                              {"spares-fail", Weather::spares_fail},
-                                              {"storm", Weather::storm}};
+const std::map<std::string, Weather> weathers{
+    {"calm", Weather::calm},         {"one-failure", Weather::one_failure},
+    {"overload", Weather::overload}, {"spares-fail", Weather::spares_fail},
+    {"storm", Weather::storm},       {"wear", Weather::wear}};
 const std::map<std::string, Load> loads{
     {"clients", Load::clients}, {"job", Load::job}, {"lifetime", Load::lifetime}};
 

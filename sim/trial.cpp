@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <ranges>
 
+#include "checks/copies.h"
 #include "faults.h"
 #include "programs/clients.h"
 #include "programs/job.h"
 #include "programs/lifetime.h"
+#include "wear.h"
 
 namespace fdsm::sim {
 namespace {
@@ -121,6 +123,8 @@ class Trial {
 
   [[nodiscard]] Duration patience() const { return 2 * cluster_.settings().replace_after + 30 * lease_; }
 
+  [[nodiscard]] bool any_may_fail() const { return weather_ == Weather::storm || weather_ == Weather::wear; }
+
   void boot() {
     const Settings& settings = cluster_.settings();
     const Tuning& tuning = settings.tuning;
@@ -147,7 +151,7 @@ class Trial {
 
   void start_workload(int rounds) {
     if (weather_ == Weather::spares_fail) faults_.choose_spares();
-    const bool ranks_fail = weather_ == Weather::one_failure || weather_ == Weather::storm;
+    const bool ranks_fail = weather_ == Weather::one_failure || any_may_fail();
     if (load_ == Load::job) {
       workload_ = std::make_unique<Job>(cluster_, beat_, rounds * beats_ / 2, ranks_fail);
     } else if (load_ == Load::lifetime) {
@@ -163,6 +167,7 @@ class Trial {
   }
 
   void endure() {
+    if (weather_ == Weather::wear) return wear_out(cluster_, patience());
     if (weather_ == Weather::one_failure) faults_.plan_one_failure(beat_);
     if (weather_ == Weather::overload) faults_.overload();
     if (weather_ == Weather::spares_fail) faults_.plan_for_spares(beat_, beats_);
@@ -273,6 +278,7 @@ class Trial {
     }
     world_.require(cluster_.becomes_whole(surveyor, patience()),
                    "liveness: the healed cluster does not become whole");
+    require_three_copies(cluster_);
     faults_.forgive();
     booted_ = true;
   }
@@ -286,7 +292,7 @@ class Trial {
             *cluster_.any_up(), [this](Process& process) { return workload_->audit(process); }, 20 * lease_),
         "liveness: the final reads are stuck");
     for (const Machine& machine : cluster_.machines()) {
-      if (weather_ == Weather::storm || faults_.victims().contains(machine.id())) continue;
+      if (any_may_fail() || faults_.victims().contains(machine.id())) continue;
       world_.require(!machine.undeserved_fence,
                      "fencing: node {} fenced a process, although it was healthy: {}", raw(machine.id()),
                      machine.undeserved_fence.value_or(""));

@@ -11,6 +11,7 @@ enum class Weather : std::uint8_t {
   overload,     ///< Nothing fails, but everything is slow and nodes stall. Nobody may be fenced.
   spares_fail,  ///< Hosts without ranks fail again and again, which must end no attempt.
   storm,
+  wear,  ///< Disks rot, die and go back in time, and shards move far. No seed chooses it.
 };
 enum class Load : std::uint8_t { clients, job, lifetime };
 

@@ -49,12 +49,25 @@ void Witness::sealed(ShardId shard, Generation generation) {
   newest = std::max(newest, generation);
 }
 
-void Witness::recorded(ShardId shard, const View& view) {
-  shards_[shard].proposed[view.generation] = view.seats;
+void Witness::recorded(ShardId shard, const Record& record) {
+  shards_[shard].proposed[record.view.generation] = record.view.seats;
+  // A farewell has the same view, and lists nothing.
+  shards_[shard].chosen.try_emplace(record.view.generation, record.versions);
 }
 
-void Witness::made_durable(NodeId node, PageId page, const SharedBytes& bytes) {
-  durable_[page].emplace_back(node, bytes);
+void Witness::made_durable(NodeId node, const PageVersion& saved, const SharedBytes& bytes) {
+  durable_[saved.page].emplace_back(node, bytes);
+  reached_[saved].insert(node);
+}
+
+std::vector<PageVersion> Witness::saved(ShardId shard, const Layout& layout) const {
+  const Generation generation = view(shard).generation;
+  std::vector<PageVersion> versions = shards_.at(shard).chosen.at(generation);
+  for (const auto& [one, nodes] : reached_) {
+    if (layout.shard_of(one.page) == shard && one.version.generation == generation && nodes.size() >= quorum)
+      versions.push_back(one);
+  }
+  return versions;
 }
 
 View Witness::view(ShardId shard) const {
@@ -74,6 +87,16 @@ bool Witness::caught_up(ShardId id, Peer keeper) const {
                          return seat.node == keeper.node && seat.since <= admitted->second;
                        });
                      });
+}
+
+std::size_t Witness::most_seats(ShardId shard, const std::set<NodeId>& nodes) const {
+  std::ptrdiff_t most = 0;
+  for (const auto& [generation, seats] : shards_.at(shard).proposed) {
+    if (generation < view(shard).generation) continue;
+    most = std::max(
+        most, std::ranges::count_if(seats, [&](const Seat& seat) { return nodes.contains(seat.node); }));
+  }
+  return most;
 }
 
 Generation Witness::newest_seal(ShardId shard) const { return shards_.at(shard).sealed; }

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "core/layout.h"
 #include "core/messages.h"
 #include "world/words.h"
 #include "world/world.h"
@@ -16,8 +17,8 @@ class Witness {
   void sent(const Batch& batch);
 
   void sealed(ShardId shard, Generation generation);
-  void recorded(ShardId shard, const View& view);
-  void made_durable(NodeId node, PageId page, const SharedBytes& bytes);
+  void recorded(ShardId shard, const Record& record);
+  void made_durable(NodeId node, const PageVersion& saved, const SharedBytes& bytes);
 
   /// The newest view that has opened.
   [[nodiscard]] View view(ShardId shard) const;
@@ -27,6 +28,10 @@ class Witness {
   [[nodiscard]] Generation newest_seal(ShardId shard) const;
   /// A view after `after`, and up to `through`, has been recorded without the node.
   [[nodiscard]] bool unseated(ShardId shard, NodeId node, Generation after, Generation through) const;
+  /// How many seats they have in the newest view that has opened, or in one that may yet replace it.
+  [[nodiscard]] std::size_t most_seats(ShardId shard, const std::set<NodeId>& nodes) const;
+  /// The versions of the newest record that has opened, and those that have reached three disks since.
+  [[nodiscard]] std::vector<PageVersion> saved(ShardId shard, const Layout& layout) const;
   /// How many disks have ever durably held a version in which the word satisfies `shows_write`.
   [[nodiscard]] std::size_t disks_with(Address address,
                                        const std::function<bool(std::uint64_t)>& shows_write) const;
@@ -36,6 +41,7 @@ class Witness {
     View opened;
     Generation sealed{};
     std::map<Generation, Seats> proposed;
+    std::map<Generation, std::vector<PageVersion>> chosen;
     std::map<Incarnation, Generation> admitted;
   };
 
@@ -45,6 +51,7 @@ class Witness {
   std::map<ShardId, Shard> shards_;
   std::map<std::tuple<PageId, Generation, std::uint64_t>, std::pair<Peer, Peer>> grants_;
   std::map<PageId, std::vector<std::pair<NodeId, SharedBytes>>> durable_;
+  std::map<PageVersion, std::set<NodeId>> reached_;
 };
 
 }  // namespace fdsm::sim

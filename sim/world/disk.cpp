@@ -40,7 +40,7 @@ void FakeDisk::put_seal(ShardId shard, Generation sealed, const Era& era, const 
 void FakeDisk::put_record(ShardId shard, const Record& record) {
   if (world_.tracing()) machine_.trace("disk record s{} {}", raw(shard), show(record));
   append(Accept{shard, record});
-  if (!reached_) machine_.cluster().witness().recorded(shard, record.view);
+  if (!reached_) machine_.cluster().witness().recorded(shard, record);
 }
 
 void FakeDisk::put_handovers(std::uint32_t count) {
@@ -96,6 +96,12 @@ std::vector<Handle> FakeDisk::sound_versions(PageId page) const {
   return handles;
 }
 
+bool FakeDisk::holds(const PageVersion& wanted) const {
+  return !failed_ && std::ranges::any_of(sound_versions(wanted.page), [&](Handle handle) {
+    return raw(handle) <= durable_ && std::get<Put>(log_[raw(handle) - 1]).version >= wanted.version;
+  });
+}
+
 std::vector<Handle> FakeDisk::rot(PageId page) {
   std::vector<Handle> handles = sound_versions(page);
   rotten_.insert(handles.begin(), handles.end());
@@ -105,7 +111,7 @@ std::vector<Handle> FakeDisk::rot(PageId page) {
 void FakeDisk::make_durable(std::size_t entries) {
   for (; durable_ < entries; ++durable_) {
     if (const auto* put = std::get_if<Put>(&log_[durable_])) {
-      machine_.cluster().witness().made_durable(machine_.id(), put->page, put->body.bytes);
+      machine_.cluster().witness().made_durable(machine_.id(), {put->page, put->version}, put->body.bytes);
     }
   }
 }
@@ -127,9 +133,16 @@ void FakeDisk::wipe() {
   failed_ = false;
 }
 
+void FakeDisk::put_back(Backup backup) {
+  log_ = std::move(backup.entries);
+  rotten_ = std::move(backup.rotten);
+  intact_ = backup.intact;
+  durable_ = log_.size();
+}
+
 void FakeDisk::roll_back_to_formatting() {
   wipe();
-  intact_ = first_start_ = true;
+  intact_ = true;
 }
 
 Recovered FakeDisk::recover() {

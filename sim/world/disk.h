@@ -35,7 +35,11 @@ class FakeDisk final : public Disk {
   using Entry = std::variant<Put, Erase, Seal, Accept, Handovers>;
 
  public:
-  using Backup = std::vector<Entry>;
+  struct Backup {
+    std::vector<Entry> entries;
+    std::set<Handle> rotten;
+    bool intact = true;
+  };
 
   FakeDisk(World& world, Machine& machine) : world_(world), machine_(machine) {}
 
@@ -52,17 +56,16 @@ class FakeDisk final : public Disk {
   void lose_unsynced();
   void roll_back_at_next_start() { rolls_back_ = true; }
   void wipe();
-  [[nodiscard]] Backup back_up() const { return log_; }
-  void put_back(Backup backup) {
-    log_ = std::move(backup);
-    durable_ = log_.size();
-  }
+  [[nodiscard]] Backup back_up() const { return {log_, rotten_, intact_}; }
+  void put_back(Backup backup);
   /// Puts back a copy that was made between formatting and the first start.
   void roll_back_to_formatting();
   /// Nothing more becomes durable until it is wiped.
   void fail() { failed_ = true; }
   /// The bytes of that page's versions change. Returns their handles.
   std::vector<Handle> rot(PageId page);
+  /// A start would find that version of the page, or one that was saved after it, and could read it.
+  [[nodiscard]] bool holds(const PageVersion& wanted) const;
   /// What has rotted reads right again.
   void heal() { rotten_.clear(); }
   [[nodiscard]] std::size_t versions_of(PageId page) const { return sound_versions(page).size(); }

@@ -204,8 +204,9 @@ Health Inquiries::health(const Inquiry& inquiry) const {
       const Host host = context_.host(seat.node);
       const bool caught_up =
           answered && std::ranges::count(standing->second.present, links_.peer(seat.node)) != 0;
-      present += heard(seat.node) && caught_up ? 1 : 0;
-      if (!heard(seat.node) || !links_.can_keep(seat.node)) missing.insert(seat.node);
+      const bool works = heard(seat.node) && links_.can_keep(seat.node);
+      present += works && caught_up ? 1 : 0;
+      if (!works) missing.insert(seat.node);
       if (answered && !caught_up) behind.insert(seat.node);
       settled = settled && !host.retired && !links_.disk_in_doubt(seat.node);
       health.lists_differ = health.lists_differ || (heard(seat.node) && !same_list(seat.node));

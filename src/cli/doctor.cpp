@@ -1,8 +1,11 @@
 // fdsm doctor: checks this machine, and its reach to the others, and says what to change.
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/statfs.h>
 #include <sys/utsname.h>
+#include <sys/wait.h>
 
+#include <csignal>
 #include <map>
 
 #include "cli/command.h"
@@ -21,6 +24,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration disk_patience = 10s;
+
 enum class Verdict : std::uint8_t { ok, note, fail };
 
 class Findings {
@@ -36,10 +41,36 @@ class Findings {
     failed_ |= verdict == Verdict::fail;
   }
   [[nodiscard]] bool failed() const { return failed_; }
+  /// Runs those checks in a process of their own, since no signal ends some calls to a disk that hangs.
+  void check_apart(const std::filesystem::path& folder, const std::function<void()>& checks);
 
  private:
   bool failed_ = false;
 };
+
+void Findings::check_apart(const std::filesystem::path& folder, const std::function<void()>& checks) {
+  std::array ends{-1, -1};
+  std::ignore = std::fflush(stdout);
+  const pid_t child = ::pipe(ends.data()) == 0 ? ::fork() : -1;
+  if (child == 0) {
+    for (const int output : {STDOUT_FILENO, STDERR_FILENO}) ::dup2(ends[1], output);
+    checks();
+    ::_exit(std::fflush(stdout) != 0 || failed_ ? 1 : 0);
+  }
+  if (child < 0) return add(Verdict::fail, "disk", fail_errno("cannot start its check").value().message);
+  const Fd said{ends[0]};
+  ::close(ends[1]);
+  if (pollfd end{.fd = said.get()}; ::poll(&end, 1, disk_patience / 1ms) != 1) {
+    ::kill(child, SIGKILL);
+    return add(
+        Verdict::fail, "disk",
+        fmt::format("{} has not answered for {} s; check that disk", folder.string(), disk_patience / 1s));
+  }
+  fmt::print("{}", read_all(said.get(), "a pipe").value_or(""));
+  int status = 0;
+  ::waitpid(child, &status, 0);
+  failed_ |= status != 0;
+}
 
 void check_kernel(Findings& findings) {
   utsname system{};
@@ -84,13 +115,14 @@ Result<Duration> time_syncs(const std::filesystem::path& folder) {
   struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
   if (::fcntl(file.get(), F_SETLK, &lock) != 0) return fail_to_lock(folder);
   const PageBytes page{};
-  std::array<Duration, 9> times{};
-  for (Duration& time : times) {
+  std::vector<Duration> times;
+  for (const Time end = boot_time() + disk_patience / 10;
+       times.empty() || (times.size() < 9 && boot_time() < end);) {
     const Time start = boot_time();
     if (::pwrite(file.get(), page.data(), page.size(), 0) < 0 || ::fdatasync(file.get()) != 0) {
       return fail_errno("cannot write in " + folder.string());
     }
-    time = boot_time() - start;
+    times.push_back(boot_time() - start);
   }
   std::ranges::sort(times);
   return times[times.size() / 2];
@@ -166,7 +198,8 @@ void check_disks(Findings& findings, const ClusterFolder& folder, const ClusterC
     const auto known = std::ranges::find(places, place.device, &Place::device);
     ++(known != places.end() ? *known : places.emplace_back(place)).nodes;
   }
-  for (const Place& place : places) check_disk(findings, place.path, place.nodes, config);
+  for (const Place& place : places)
+    findings.check_apart(place.path, [&] { check_disk(findings, place.path, place.nodes, config); });
 }
 
 void check_reach(Findings& findings, const ClusterFolder& folder, const ClusterConfig& config, bool pending) {
@@ -227,6 +260,7 @@ struct DoctorArguments {
 Result<int> run(const DoctorArguments& arguments) {
   const ClusterFolder folder{arguments.dir};
   Findings findings;
+  std::ignore = std::signal(SIGCHLD, SIG_DFL);
   check_kernel(findings);
   const auto config = folder.holds_cluster() ? load_cluster(folder) : arguments.planned;
   if (!config) {

@@ -129,8 +129,11 @@ std::uint32_t ClusterConfig::founders_grouping() const {
 }
 
 Settings ClusterConfig::core_settings(NodeId self) const {
-  Settings settings{
-      .block_pages = size / page_size, .founders = founders, .grouped = grouped, .lease = lease};
+  Settings settings{.block_pages = size / page_size,
+                    .founders = founders,
+                    .grouped = grouped,
+                    .moved = move != 0,
+                    .lease = lease};
   settings.replace_after = replace_after;
   settings.tuning = tuning;
   settings.resident_limit =

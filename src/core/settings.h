@@ -47,6 +47,7 @@ struct Settings {
   /// The first `founders` hosts decide where shards start out.
   std::size_t founders = 0;
   bool grouped = false;  ///< They were dealt into groups of keepers. See keeping/groups.h.
+  bool moved = false;    ///< Nodes that share a machine may not always have done so.
   Duration lease = std::chrono::milliseconds{1250};
   /// How long a keeper may stay away before another host takes its seats.
   Duration replace_after = std::chrono::seconds{10};

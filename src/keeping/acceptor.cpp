@@ -151,6 +151,7 @@ void Keeper::answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generat
                        .intact = intact(kept),
                        .blank_until = blank_until(kept),
                        .first_start = first_start_,
+                       .prepared = prepared(kept) && kept.offer_ticket <= committed_,
                        .drained = kept.drained,
                        .wanted = kept.wanted,
                        .seated_by = kept.seated_by,
@@ -179,6 +180,7 @@ void Keeper::on(Peer from, const msg::Seal& seal) {
   kept->recall_heard_at = context_.now;
   if (!seal.outdated) adopt_found_eras(*kept);
   if (kept->sealed < seal.generation) {
+    if (!prepared(*kept)) kept->offer_ticket = ticket_;
     if (!seat_of(kept->recalled_from.seats, context_.self.node)) take_seat(seal.shard, *kept);
     kept->sealed = seal.generation;
     note_starts(*kept, seal, context_.self.node);
@@ -201,6 +203,10 @@ void Keeper::take_seat(ShardId id, KeptShard& kept) {
   mark.view.seats[0] = {context_.self.node, kept.promised};
   context_.ports.disk.put_record(id, mark);
   kept.shelf.recover(mark);
+}
+
+bool Keeper::prepared(const KeptShard& kept) {
+  return kept.seated_by > kept.shelf.recorded().generation && knows_start(kept);
 }
 
 bool Keeper::intact(const KeptShard& kept) const {

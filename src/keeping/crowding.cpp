@@ -1,6 +1,7 @@
 #include "keeping/crowding.h"
 
 #include <algorithm>
+#include <set>
 
 namespace fdsm {
 
@@ -27,6 +28,16 @@ Crowding least_crowding(std::vector<Host> hosts) {
     hosts.erase(best);
   }
   return crowding(chosen);
+}
+
+// Two machines can fail and be replaced, or one of four.
+std::size_t most_seats_a_machine(std::span<const Host> founders) {
+  std::set<std::uint32_t> machines;
+  for (const Host& host : founders) {
+    if (!host.retired && !host.lost) machines.insert(host.machine);
+  }
+  if (machines.size() >= keeper_count + 2) return 1;
+  return machines.size() > quorum ? 2 : keeper_count;
 }
 
 }  // namespace fdsm

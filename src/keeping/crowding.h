@@ -30,5 +30,7 @@ struct Crowding {
 [[nodiscard]] Crowding crowding(std::span<const Host> keepers);
 /// Of the best five keepers among the hosts that are neither retired nor lost.
 [[nodiscard]] Crowding least_crowding(std::vector<Host> hosts);
+/// The most seats of a shard that moves may give one machine. It never falls, so it bounds all earlier moves.
+[[nodiscard]] std::size_t most_seats_a_machine(std::span<const Host> founders);
 
 }  // namespace fdsm

@@ -40,7 +40,19 @@ void Directory::learn(ShardId shard, const View& view) {
 
 void Directory::follow_hosts() {
   least_crowding_ = least_crowding(context_.hosts);
+  if (!context_.settings.moved) seats_a_machine_ = most_seats_a_machine(founders_in(context_));
   homes_.clear();
+}
+
+bool Directory::has_room(ShardId shard, std::size_t seat, const Host& host) const {
+  return std::cmp_less(crowding_in(seat, host, keepers(shard)).on_machines, seats_a_machine_);
+}
+
+std::size_t Directory::most_seats_of(ShardId shard, std::span<const NodeId> nodes) const {
+  std::map<std::uint32_t, std::size_t> newcomers;
+  return std::ranges::count_if(nodes, [&](NodeId node) {
+    return seat_of(view(shard).seats, node) || ++newcomers[context_.host(node).machine] <= seats_a_machine_;
+  });
 }
 
 std::array<Host, keeper_count> Directory::keepers(ShardId shard) const {
@@ -63,7 +75,7 @@ std::vector<Replacement> Directory::ranked(ShardId shard, Rank rank) const {
         std::ranges::count(own, node) != 0
             ? 0
             : 1 + (groups_.group_of(node) + groups_.count() - group) % groups_.count();
-    if (const std::optional<Move> move = rank(host))
+    if (const std::optional<Move> move = rank(host); move && has_room(shard, move->seat, host))
       order.emplace_back(move->change, distance, rendezvous(shard, node), node, move->seat);
   }
   std::ranges::sort(order);
@@ -120,7 +132,8 @@ std::vector<Replacement> Directory::moves_home(ShardId shard, NodeId writer) con
     std::optional<std::size_t> best;
     for (std::size_t seat = 0; seat < keeper_count; ++seat) {
       if (std::ranges::count(own, seats[seat].node) != 0 || (best && stewards(seat))) continue;
-      if (crowding_in(seat, context_.host(node), seated) <= crowding_in(seat, seated[seat], seated))
+      if (crowding_in(seat, context_.host(node), seated) <= crowding_in(seat, seated[seat], seated) &&
+          has_room(shard, seat, context_.host(node)))
         best = seat;
     }
     if (best) moves.push_back({*best, node, Replacement::Reason::home});

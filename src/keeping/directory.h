@@ -31,7 +31,6 @@ struct Replacement {
   std::size_t seat = 0;
   NodeId by{};
   Reason reason = Reason::need;
-  int call_offs = 0;  ///< How often this newcomer has been too slow to seal.
 };
 
 class Directory {
@@ -47,6 +46,8 @@ class Directory {
 
   /// The host list has changed.
   void follow_hosts();
+  /// The most seats that those hosts can have together, in the shard's view or any later one.
+  [[nodiscard]] std::size_t most_seats_of(ShardId shard, std::span<const NodeId> nodes) const;
 
   /// Hosts that could take that seat, best first: the least crowded, then those of the shard's group or the
   /// next, then by rendezvous hash.
@@ -67,6 +68,7 @@ class Directory {
     std::vector<NodeId> keepers;
   };
 
+  [[nodiscard]] bool has_room(ShardId shard, std::size_t seat, const Host& host) const;
   /// The hosts that could take a seat, in the order of their `rank`, less those that have none.
   template <class Rank>
   [[nodiscard]] std::vector<Replacement> ranked(ShardId shard, Rank rank) const;
@@ -75,6 +77,7 @@ class Directory {
   Groups groups_;
   mutable std::map<ShardId, Home> homes_;  ///< As last worked out.
   Crowding least_crowding_;
+  std::size_t seats_a_machine_ = keeper_count;
   std::vector<View> views_;
   std::vector<std::function<void(ShardId)>> followers_;
 };

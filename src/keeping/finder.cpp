@@ -68,10 +68,10 @@ std::size_t Finder::retiring(ShardId shard) const {
 }
 
 bool Finder::canvassed(ShardId shard) const {
-  const std::vector<NodeId> silent = unanswered(shard);
-  const std::size_t retired =
-      std::ranges::count_if(silent, [&](NodeId node) { return context_.host(node).retired; });
-  return silent.size() - retired + std::min(retired, retiring(shard)) <= spare_keepers;
+  std::vector<NodeId> silent = unanswered(shard);
+  if (directory_.most_seats_of(shard, silent) <= spare_keepers) return true;
+  std::erase_if(silent, [&](NodeId node) { return context_.host(node).retired; });
+  return directory_.most_seats_of(shard, silent) + retiring(shard) <= spare_keepers;
 }
 
 bool Finder::may_be_lost(ShardId shard) const {

@@ -494,6 +494,7 @@ void Keeper::commit() {
 }
 
 void Keeper::committed(std::uint64_t ticket) {
+  committed_ = ticket;
   if (ticket >= attempt_ticket_) stored_attempt_ = storing_attempt_;
   for (; !replies_.empty() && replies_.front().ticket <= ticket; replies_.pop_front()) {
     links_.post(replies_.front().to, std::move(replies_.front().message));

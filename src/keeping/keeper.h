@@ -42,6 +42,7 @@ struct KeptShard {
   View recalled_from;      ///< What that one builds on.
   Generation seated_by{};  ///< As in msg::Recalled.
   Seats seats_before{};
+  std::uint64_t offer_ticket = 0;  ///< Of the seal that prepared it for that seat.
   Time promised_at{};
   Time recall_heard_at{};
   Time next_vacate{};
@@ -178,6 +179,8 @@ class Keeper {
   bool over(Peer tenant, Registration& registration);
   [[nodiscard]] bool misses(const KeptShard& kept, Peer tenant, const Registration& registration) const;
   void take_seat(ShardId id, KeptShard& kept);
+  /// It has sealed as a newcomer, and another such seal would add nothing that a start needs.
+  [[nodiscard]] static bool prepared(const KeptShard& kept);
   void answer_waiting(ShardId id, KeptShard& kept);
   void drain(ShardId id, KeptShard& kept);
   void pass_on_releases(ShardId id, KeptShard& kept, bool last);
@@ -200,9 +203,12 @@ class Keeper {
   Time sync_due_ = never;
   Time sought_at_{};  ///< Good copies for the damaged.
   std::size_t seeking_turn_ = 0;
+  std::uint64_t last_suspect_ = 0;   ///< The token of its load.
+  std::uint64_t repair_ticket_ = 0;  ///< Of the last good copy.
   std::function<void(ShardId)> first_writer_;
   Packer packer_;  ///< For copies that a reset sends.
   std::uint64_t ticket_ = 1;
+  std::uint64_t committed_ = 0;
   /// The era's `started` as it is on the disk, and as it will be once that ticket is committed.
   std::uint32_t stored_attempt_ = 0;
   /// What the seals on the disk had. They may be from another copy of the cluster, so nobody hears of them

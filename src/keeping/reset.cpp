@@ -339,8 +339,10 @@ bool Reset::return_to_recorded_seats() {
 
 // Without its seal, a blank newcomer would pass for a lost disk, and too few might know the view's start.
 bool Reset::lacks_newcomer() const {
-  if (!outgoing_ || members_[replacement_->seat].sealed) return false;
-  return !members_[replacement_->seat].recalled.intact ||
+  if (!outgoing_) return false;
+  const Member& newcomer = members_[replacement_->seat];
+  if (newcomer.sealed || newcomer.recalled.prepared) return false;
+  return !newcomer.recalled.intact ||
          std::ranges::count_if(members_, [](const Member& member) { return !member.sealed; }) > 1;
 }
 
@@ -355,11 +357,8 @@ void Reset::try_choosing() {
   const bool all_heard = std::ranges::all_of(members_, [&](const Member& member) {
     return member.sealed || !member.answered() || !links_.can_keep(member.peer.node);
   });
-  // A newcomer is tried again only if no other is quicker.
-  constexpr int most_doublings = 4;
   const bool needed = lacks_newcomer() && links_.can_keep(members_[replacement_->seat].peer.node);
-  const int halves = needed ? 1 << std::min(replacement_->call_offs, most_doublings) : 0;
-  if (!all_heard && !waited_for_stragglers(halves * context_.lease_over(2))) return;
+  if (!all_heard && !waited_for_stragglers(needed ? context_.lease_over(2) : Duration{})) return;
 
   if (cold_ && return_to_recorded_seats()) return;
   end_forgotten_attempts();

@@ -42,12 +42,15 @@ void Keeper::disk_spoilt(const Spoilt& spoilt) {
       if (suspects.contains(version.handle)) on(context_.self, msg::Fetch{page, version.version()});
     });
   }
+  last_suspect_ = next_token_ - 1;
+  context_.repairs_copies = true;
 }
 
 void Keeper::note_load(const PageVersion& subject, bool sound) {
   KeptShard& kept = shard(context_.layout.shard_of(subject.page));
   if (!kept.shelf.note_load(subject, sound)) return;
   kept.repair_due = std::min(kept.repair_due, context_.now + context_.timing.reply);
+  context_.repairs_copies = true;
   if (!keeping_) return;
   sync_due_ = context_.now;
   seek_good_copy(subject);
@@ -62,12 +65,15 @@ void Keeper::tend_damage() {
   const bool again = context_.now - sought_at_ >= context_.settings.lease;
   if (again) sought_at_ = context_.now;
   std::size_t place = 0;
+  context_.repairs_copies =
+      repair_ticket_ > committed_ || (!loads_.empty() && loads_.begin()->first <= last_suspect_);
   for (auto& [id, kept] : shards_) {
     const std::set<PageVersion>& damaged = kept.shelf.damaged();
     if (context_.now >= kept.repair_due) {
       kept.repair_due = never;
       if (!damaged.empty()) kept.reset_demanded = kept.lost_bytes = true;
     }
+    if (kept.repair_due != never || (kept.lost_bytes && counts(id))) context_.repairs_copies = true;
     if (!again) continue;
     for (const PageVersion& subject : damaged) {
       if (place++ / most_sought == seeking_turn_) seek_good_copy(subject);
@@ -84,6 +90,7 @@ void Keeper::take(const msg::Fetched& fetched) {
     return;
   }
   kept->shelf.store(packer_.pack({fetched.page, fetched.version}, fetched.body));
+  repair_ticket_ = ticket_;
   sync_due_ = context_.now;
 }
 

@@ -68,7 +68,12 @@ std::optional<Replacement> Steward::replacement(ShardId shard, Duration early) {
   // Three of the four that stay must take part, so a keeper that works waits until the absent are replaced.
   const auto absent =
       std::ranges::count_if(seats, [&](const Seat& seat) { return !links_.can_keep(seat.node); });
-  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
+  // One that stayed through two moves without hearing of them could pass for a keeper of a former set.
+  std::array<std::size_t, keeper_count> order{0, 1, 2, 3, 4};
+  if (absent != 0)
+    std::ranges::stable_sort(order, std::greater{},
+                             [&](std::size_t seat) { return links_.away_for(seats[seat].node); });
+  for (const std::size_t seat : order) {
     const NodeId node = seats[seat].node;
     if (absent > 1 && links_.can_keep(node)) continue;
     const Host host = context_.host(node);
@@ -83,8 +88,7 @@ std::optional<Replacement> Steward::replacement(ShardId shard, Duration early) {
     std::ranges::stable_sort(candidates, {}, call_offs);
     for (const NodeId candidate : candidates) {
       links_.keep_in_touch(candidate);
-      if (links_.can_keep(candidate))
-        return Replacement{.seat = seat, .by = candidate, .call_offs = call_offs(candidate)};
+      if (links_.can_keep(candidate)) return Replacement{.seat = seat, .by = candidate};
       if (links_.away_for(candidate) < context_.timing.interest) break;  // It may yet answer.
     }
   }

@@ -74,7 +74,7 @@ bool Links::slow_disk(NodeId node) const {
 }
 
 bool Links::disk_in_doubt(NodeId node) const {
-  if (node == context_.self.node) return context_.ports.disk.in_doubt();
+  if (node == context_.self.node) return context_.ports.disk.in_doubt() || context_.repairs_copies;
   const Link* link = find(node);
   return link != nullptr && link->disk_in_doubt;
 }

@@ -182,6 +182,14 @@ std::vector<std::uint64_t> Device::read_what_is_left(std::uint64_t offset, std::
   return unreadable;
 }
 
+void Device::wipe(std::span<const std::uint64_t> blocks) {
+  if (blocks.empty()) return;
+  AlignedBuffer zeros(block_size);
+  std::ranges::fill(zeros.bytes(), std::byte{0});
+  for (const std::uint64_t offset : blocks) write(offset, zeros.bytes());
+  sync();
+}
+
 bool lacks_room(const std::system_error& error) {
   const int code = error.code().value();
   return code == ENOSPC || code == EDQUOT || code == EFBIG;

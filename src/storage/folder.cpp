@@ -5,6 +5,8 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <csignal>
+#include <fstream>
 
 #include "system/files.h"
 
@@ -34,6 +36,15 @@ std::string owner_line(const Identity& identity) {
 bool may_exist(const std::filesystem::path& path) {
   std::error_code error;
   return std::filesystem::exists(path, error) || error;
+}
+
+/// No copy of the folder has the same, and neither has a snapshot after a reboot.
+std::string formatting_note(const std::filesystem::path& folder, long formatter) {
+  struct stat label{};
+  const auto boot = read_file("/proc/sys/kernel/random/boot_id");
+  if (!boot || ::stat((folder / label_name).c_str(), &label) != 0) return {};
+  return fmt::format("{} {} {}.{} {}", formatter, label.st_ino, label.st_ctim.tv_sec, label.st_ctim.tv_nsec,
+                     *boot);
 }
 
 }  // namespace
@@ -111,6 +122,18 @@ std::uint64_t Folder::identity_hash() const { return hash(owner_line(identity_))
 Result<> Folder::mark_unstarted() const { return write_private_file(path_ / unstarted_name, ""); }
 
 bool Folder::unstarted() const { return ::faccessat(fd_.get(), unstarted_name, F_OK, 0) == 0; }
+
+// Without it, the start only takes longer.
+void Folder::note_formatter() const {
+  std::ofstream{path_ / unstarted_name} << formatting_note(path_, ::getpid());
+}
+
+bool Folder::just_formatted() const {
+  const std::string note = read_file(path_ / unstarted_name).value_or("");
+  const long formatter = std::strtol(note.c_str(), nullptr, 10);
+  return formatter > 0 && note == formatting_note(path_, formatter) &&
+         ::kill(static_cast<pid_t>(formatter), 0) == 0;
+}
 
 Result<> Folder::mark_started() const {
   // The folder may have been copied into place a moment ago, and saves are about to depend on all of it.

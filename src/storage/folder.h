@@ -28,6 +28,10 @@ class Folder {
 
   [[nodiscard]] Result<> mark_unstarted() const;
   [[nodiscard]] bool unstarted() const;
+  void note_formatter() const;
+  /// It is the very folder that was formatted, by a process that still runs. Any other that is unstarted may
+  /// have been put back after the cluster has run.
+  [[nodiscard]] bool just_formatted() const;
   /// Also makes every new name in the folder durable.
   [[nodiscard]] Result<> mark_started() const;
 

@@ -27,14 +27,6 @@ std::vector<std::uint64_t> records_beyond(std::uint64_t sequence, const RingReco
   return positions;
 }
 
-void wipe(Device& device, std::span<const std::uint64_t> orphans) {
-  if (orphans.empty()) return;
-  AlignedBuffer zeros(block_size);
-  std::ranges::fill(zeros.bytes(), std::byte{0});
-  for (const std::uint64_t position : orphans) device.write(position, zeros.bytes());
-  device.sync();
-}
-
 }  // namespace
 
 std::vector<Log::Found> Log::recover(std::uint64_t witnessed, Broken broken) {
@@ -58,9 +50,9 @@ std::vector<Log::Found> Log::recover(std::uint64_t witnessed, Broken broken) {
   outline_.forget_ring();
 
   // New frames will take the orphans' sequence numbers, and must not lead on to them, or to their sketches.
-  wipe(*device_, scan.orphans);
-  wipe(*device_, records_beyond(scan.last_sequence, in_ring));
-  if (mirror_) attempt([&] { wipe(*mirror_, records_beyond(scan.last_sequence, in_mirror)); });
+  device_->wipe(scan.orphans);
+  device_->wipe(records_beyond(scan.last_sequence, in_ring));
+  if (mirror_) attempt([&] { mirror_->wipe(records_beyond(scan.last_sequence, in_mirror)); });
 
   durable_ = scan.last_sequence;
   frame_.sequence = durable_ + 1;
@@ -137,8 +129,8 @@ void Log::check(std::uint32_t segment) {
   const std::uint64_t start = geometry_.start_of(segment);
   AlignedBuffer buffer(geometry_.segment_size);
   if (!state.in_use) {
-    wipe(*device_, device_->read_what_is_left(start, buffer.bytes()));
-    return wipe(*device_, frames_from(frame_.sequence, buffer.bytes(), start, geometry_.salt));
+    device_->wipe(device_->read_what_is_left(start, buffer.bytes()));
+    return device_->wipe(frames_from(frame_.sequence, buffer.bytes(), start, geometry_.salt));
   }
   const auto sound = [&] {
     return read_blocks(start, buffer.bytes()) &&

@@ -12,6 +12,9 @@ namespace fdsm::storage {
 /// It passes over errors of its own file.
 class Parity {
  public:
+  /// So many bad blocks in a row can be worked out.
+  static constexpr std::size_t stripes = 4;
+
   /// What the witness says too.
   struct Note {
     std::uint64_t salt = 0;
@@ -39,9 +42,6 @@ class Parity {
   [[nodiscard]] std::optional<Note> newest_note();
 
  private:
-  /// So many bad blocks in a row can be worked out.
-  static constexpr std::size_t stripes = 4;
-
   struct Slot {
     std::uint64_t checksum = 0;
     Note note;

@@ -52,27 +52,43 @@ Opened start_log(const Folder& folder, Broken broken = Broken::refuse) {
 
 bool holds_bytes(const fs::path& file) { return fs::exists(file) && fs::file_size(file) != 0; }
 
-bool repair_witness(const Folder& folder, Parity& parity) try {
-  if (Witness::repair(*open_file(folder.witness(), Caching::buffered), folder.identity_hash())) return true;
-  std::ignore = read_witness(folder);
-  return false;
-} catch (const Damage&) {
-  const std::optional<Parity::Note> note = parity.newest_note();
-  if (!note || !holds_bytes(folder.witness())) throw;
-  Witness::restore(*open_file(folder.witness(), Caching::buffered), folder.identity_hash(), note->salt,
-                   note->durable);
-  return true;
+void repair_witness(const Folder& folder, Parity& parity) {
+  const auto restore = [&] {
+    const std::optional<Parity::Note> note = parity.newest_note();
+    if (!note || !holds_bytes(folder.witness())) return false;
+    Witness::restore(*open_file(folder.witness(), Caching::buffered), folder.identity_hash(), note->salt,
+                     note->durable);
+    // With no count, every retired host would pass for gone.
+    read_witness(folder).note_handovers(0);
+    return true;
+  };
+  try {
+    Witness::repair(*open_file(folder.witness(), Caching::buffered), folder.identity_hash());
+    std::ignore = read_witness(folder);
+  } catch (const Damage&) {
+    if (!restore()) throw;
+  } catch (const Unreadable&) {
+    if (!parity.newest_note()) throw;
+    // Less than a whole block would have to be read first.
+    open_file(folder.witness(), Caching::buffered)->wipe(std::array<std::uint64_t, 1>{});
+    restore();
+  }
 }
 
-/// True if it has corrected anything.
-bool repair(const Folder& folder) {
+void repair(const Folder& folder) {
   Parity parity = open_parity(folder);
-  bool repaired = repair_witness(folder, parity);
+  repair_witness(folder, parity);
   const Geometry geometry{read_witness(folder).salt()};
   const std::unique_ptr<Device> log = open_file(folder.log(), Caching::direct);
-  for (std::uint32_t segment = 0; geometry.start_of(segment) < log->size(); ++segment)
-    repaired = parity.repair(*log, geometry, segment) || repaired;
-  return repair_log(*log, geometry) != 0 || repaired;
+  std::vector<std::uint64_t> bad;
+  for (std::uint32_t segment = 0; geometry.start_of(segment) < log->size(); ++segment) {
+    std::vector<std::uint64_t> own = bad_blocks(*log, geometry, segment);
+    if (own.size() <= Parity::stripes && parity.repair(*log, geometry, segment))
+      own = bad_blocks(*log, geometry, segment);
+    bad.insert(bad.end(), own.begin(), own.end());
+  }
+  log->wipe(bad);
+  repair_log(*log, geometry);
 }
 
 Opened start_or_repair_log(const Folder& folder) {
@@ -89,11 +105,10 @@ Opened start_or_repair_log(const Folder& folder) {
     return start_log(folder);
   } catch (const Damage& damage) {
     trouble = damage.what();
-    repair(folder);  // If it finds nothing, it may have been the reading that went wrong.
   } catch (const Unreadable& error) {
-    if (!repair(folder)) throw;
     trouble = error.what();
   }
+  repair(folder);  // If it finds nothing, it may have been the reading that went wrong.
   try {
     Opened opened = start_log(folder);
     opened.warning = trouble + "; the log is whole again, but check the disk";
@@ -195,11 +210,12 @@ Result<Opened> open_folder(const fs::path& path, const Identity& identity, Durab
   FDSM_TRY(label);
   const bool first_start =
       *label && (*label)->origin == Origin::founder && folder->unstarted() && !holds_bytes(folder->log());
+  const bool is_new = first_start && folder->just_formatted();
   Result<Opened> opened = durability == Durability::disk ? open_on_disk(*folder, *label, first_start)
                                                          : open_in_memory(*folder, *label, first_start);
   FDSM_TRY(opened);
   FDSM_TRY(folder->mark_started());
-  opened->recovered.first_start = first_start && opened->recovered.intact;
+  opened->recovered.first_start = is_new && opened->recovered.intact;
   opened->store->keep_locked(std::move(*folder).take_lock());
   return opened;
 } catch (const std::exception& error) {
@@ -226,7 +242,9 @@ Result<> format(const fs::path& path, const Identity& identity) {
   if (!is_blank(path))
     return fail(path.string() + " already holds a store; use a new folder, or empty this one");
   FDSM_TRY(folder->mark_unstarted());
-  return folder->write_label(Origin::founder);
+  FDSM_TRY(folder->write_label(Origin::founder));
+  folder->note_formatter();
+  return {};
 }
 
 Result<Opened> open(const fs::path& path, const Identity& identity, Durability durability) {

@@ -7,6 +7,8 @@
 //   ODD_ALIGNMENT direct writes must be aligned to so many bytes
 //   ODD_STALL     fdatasync waits while a file of that name exists
 //   ODD_FROZEN    and so do rename and unlink, in ODD_FOLDER
+//   ODD_SECTORS   block N of a FILE cannot be read while FILE.bad/N exists, which a write of all of it
+//   removes
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/file.h>
@@ -17,6 +19,8 @@
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
+#include <filesystem>
+#include <string>
 #include <string_view>
 
 namespace {
@@ -31,7 +35,25 @@ void wait_while_there(const char* variable) {
   while (file != nullptr && ::access(file, F_OK) == 0) ::usleep(10'000);
 }
 
+/// Empty unless the file can have bad sectors.
+std::string marks_of(int fd) {
+  if (std::getenv("ODD_SECTORS") == nullptr) return {};
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd)).string() + ".bad/";
+}
+
+constexpr size_t sector = 4096;
+
 }  // namespace
+
+extern "C" ssize_t pread(int fd, void* buf, size_t nbytes, off_t offset) {
+  const std::string marks = marks_of(fd);
+  for (size_t block = offset / sector; !marks.empty() && block * sector < offset + nbytes; ++block) {
+    if (::access((marks + std::to_string(block)).c_str(), F_OK) != 0) continue;
+    errno = ENODATA;
+    return -1;
+  }
+  return reinterpret_cast<decltype(&pread)>(::dlsym(RTLD_NEXT, "pread"))(fd, buf, nbytes, offset);
+}
 
 extern "C" int statfs(const char* file, struct statfs* buf) {
   const int result = reinterpret_cast<decltype(&statfs)>(::dlsym(RTLD_NEXT, "statfs"))(file, buf);
@@ -75,6 +97,10 @@ extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
     errno = EINVAL;
     return -1;
   }
+  const std::string marks = marks_of(fd);
+  for (size_t block = (offset + sector - 1) / sector; !marks.empty() && block < (offset + n) / sector;
+       ++block)
+    ::unlink((marks + std::to_string(block)).c_str());
   return reinterpret_cast<decltype(&pwrite)>(::dlsym(RTLD_NEXT, "pwrite"))(fd, buf, n, offset);
 }
 

@@ -1,13 +1,15 @@
 """Bytes of the keepers' logs change, under running nodes and under stopped ones."""
 
 import json
+import os
 import random
 import shutil
 import time
 import unittest
 from collections.abc import Callable
+from unittest import mock
 
-from user import FDSM, UserTest, attempt, cluster, python_on, run
+from user import BUILD, FDSM, UserTest, attempt, cluster, python_on, run
 
 PAGE = 4096
 OFFSET = 40 * PAGE
@@ -107,6 +109,23 @@ class Damage(UserTest):
         for _ in range(2):
             with cluster(self.dir):
                 self.use(f"assert block.read(0, {1000 * PAGE}) == {pages}")
+
+    def test_sectors_that_cannot_be_read_and_that_no_parity_covers_keep_no_store_closed(self) -> None:
+        pages = f"__import__('random').Random(2).randbytes({1000 * PAGE})"
+        with cluster(self.dir, 5, "4M"):
+            self.use(f"block.write(0, {pages})")
+        self.logs[1].with_name("parity").unlink()
+        bad = {self.logs[0]: [*range(20, 40), *range(300, 312)], self.logs[1]: [400],
+               self.logs[2]: [self.logs[2].stat().st_size // PAGE], self.logs[3].with_name("witness"): [0]}
+        os.truncate(self.logs[2], self.logs[2].stat().st_size + 8 * PAGE)
+        for file, blocks in bad.items():
+            file.with_suffix(".bad").mkdir()
+            for block in blocks:
+                (file.with_suffix(".bad") / str(block)).touch()
+        odd = {"LD_PRELOAD": str(BUILD / "lib" / "libtest-odd-file-system.so"), "ODD_SECTORS": "1"}
+        with mock.patch.dict(os.environ, odd), cluster(self.dir):
+            self.use(f"assert block.read(0, {1000 * PAGE}) == {pages}")
+        self.assertEqual(list(self.dir.glob("*/data/*.damaged")), [])
 
     def test_one_hole_over_the_ring_and_frames_that_the_outline_lacks_costs_no_log(self) -> None:
         with cluster(self.dir, 5, "4M"):

@@ -75,6 +75,9 @@ class Folders(UserTest):
         data.symlink_to(shutil.move(data, self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))))
         self.refused(f"a synced write in {data} takes", "doctor", "--dir", self.dir)
 
+    def test_doctor_names_a_disk_that_hangs(self) -> None:
+        self.refused("has not answered", "doctor", "--dir", self.folder, env=mounted_as(stall=self.folder))
+
     def test_status_names_a_failed_disk_and_a_silent_host_after_their_seats_have_moved(self) -> None:
         with cluster(self.dir, nodes=7):
             shutil.rmtree(self.dir / "node-5" / "data")

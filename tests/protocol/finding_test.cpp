@@ -1,4 +1,5 @@
 // Shards that have left their first keepers, and nodes that do not know.
+#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -141,6 +142,95 @@ TEST(Finding, FormerKeepersWithDisksFromABackupWaitForTheirSuccessorsRetiredOrNo
     EXPECT_EQ(story.read(first[1], 20s), std::nullopt);
     for (const NodeId node : others) story.host(node).start();
     EXPECT_EQ(story.read(first[1], 20s), 8U);
+  }
+}
+
+TEST(Finding, FormerKeepersWithFoldersFromBeforeTheFirstStartAreNoNewCluster) {
+  Story story{10};
+  const std::vector<NodeId> first = story.keepers();
+  const std::vector<NodeId> others = story.bystanders();
+  replace_while_away(story, first, others[0]);
+  ASSERT_TRUE(story.write(others[0], 8));
+  for (const NodeId node : others) story.pause(node);
+  for (const NodeId keeper : first) {
+    story.host(keeper).disk().roll_back_to_formatting();
+    story.host(keeper).start();
+  }
+  EXPECT_EQ(story.read(first[1], 20s), std::nullopt);
+  for (const NodeId node : others) story.host(node).resume();
+  EXPECT_EQ(story.read(first[1], 20s), 8U);
+}
+
+TEST(Finding, AKeeperThatHasMissedAMoveIsTheNextToBeReplaced) {
+  Story story{6};
+  const std::vector<NodeId> first = story.keepers();
+  for (const std::size_t seat : {3, 4}) story.host(first[seat]).crash();
+  story.wait(30s);
+  story.cluster().retire(first[1]);
+  story.cluster().add_host();
+  story.wait(30s);
+  for (const std::size_t seat : {3, 4}) EXPECT_NE(story.keepers()[seat], first[seat]);
+}
+
+// Two die during a move, and there is a spare for only one. Just two present keepers go back in time.
+TEST(Finding, AKeeperThatHasMissedTwoMovesDoesNotVouchForTheFirstKeepers) {
+  Story story{5};
+  const std::vector<NodeId> first = story.keepers();
+  EXPECT_TRUE(story.write(first[0], 7));
+  std::map<NodeId, FakeDisk::Backup> backups;
+  for (const NodeId keeper : first) backups[keeper] = story.host(keeper).disk().back_up();
+  bool proposed = false;
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    proposed = proposed || carries<msg::Accept>(batch);
+    return proposed && (to == first[2] || to == first[3]);
+  });
+  story.cluster().add_host();
+  story.cluster().retire(first[4]);
+  EXPECT_TRUE(story.wait_until([&] { return proposed; }, 10s));
+  for (const std::size_t seat : {2, 3}) story.host(first[seat]).crash();
+  story.lose_nothing();
+  story.cluster().add_host();
+  story.wait(30s);
+  EXPECT_TRUE(story.write(first[0], 8));
+  for (const NodeId node : running(story)) story.host(node).crash();
+  for (const NodeId keeper : first) {
+    story.host(keeper).disk().put_back(backups[keeper]);
+    story.host(keeper).start();
+  }
+  KNOWN_ISSUE("absent-keeper-vouches-for-backups", story.read(first[0], 20s) != 7U);
+}
+
+void crash_machine(Story& story, std::uint32_t machine) {
+  for (Machine& node : story.cluster().machines()) {
+    if (story.cluster().hosts()[raw(node.id())].machine == machine) node.crash();
+  }
+}
+
+TEST(Finding, DeadMachinesOfThreeNodesEachHoldUpNoStartOnceTheyAreReplaced) {
+  for (const auto& [machines, dead] : {std::pair{4U, 1}, {5U, 1}, {7U, 2}, {8U, 2}}) {
+    SCOPED_TRACE(machines);
+    Story story{std::size_t{3} * machines, 1, 1, 3};
+    ASSERT_TRUE(story.write(story.keepers()[0], 7));
+    for (int count = 0; count < dead; ++count) {
+      crash_machine(story, story.cluster().hosts()[raw(story.keepers()[0])].machine);
+      ASSERT_TRUE(story.becomes_whole(running(story)[0]));
+    }
+    restart(story, running(story));
+    EXPECT_EQ(story.read(running(story)[0], 10s), 7U);
+  }
+}
+
+// The story above is safe only because of this.
+TEST(Finding, TwoMachinesOfSevenNeverHoldThreeSeats) {
+  Story story{21, 1, 1, 3};
+  const auto machine_of = [&](NodeId node) { return story.cluster().hosts()[raw(node)].machine; };
+  for (std::uint64_t count = 0; count < 4; ++count) {
+    crash_machine(story, machine_of(story.keepers()[count]));
+    story.wait(2 * story.cluster().settings().replace_after);
+    EXPECT_TRUE(story.write(running(story)[0], count));
+    std::set<std::uint32_t> used;
+    for (const NodeId keeper : story.keepers()) used.insert(machine_of(keeper));
+    EXPECT_EQ(used.size(), keeper_count);
   }
 }
 

@@ -311,7 +311,7 @@ TEST_F(Gathering, ADeathThatOverflowedItsTableOutlastsRestoresUntilItIsRepaired)
   };
   for (const NodeId keeper : story.keepers()) {
     auto log = story.host(keeper).disk().back_up();
-    for (auto& entry : log) std::visit(note_death, entry);
+    for (auto& entry : log.entries) std::visit(note_death, entry);
     story.host(keeper).disk().put_back(std::move(log));
   }
   ASSERT_TRUE(go_back(2) && go_back(3));

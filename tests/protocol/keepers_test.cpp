@@ -351,6 +351,26 @@ TEST(Keepers, TwoThatAreDeadAreReplacedAlthoughSparesHaveSlowDisks) {
   }
 }
 
+TEST(Keepers, ThreeServeWithoutLongBreaksWhileTheOnlySparesSeal) {
+  Story story{7};
+  const std::vector<NodeId> keepers = story.keepers();
+  for (const NodeId spare : story.bystanders()) story.host(spare).disk().latency = 6s;
+  story.destroy(keepers[3]);
+  story.destroy(keepers[4]);
+  for (std::uint64_t value = 0; value < 400; ++value) {
+    ASSERT_TRUE(story.write(keepers[0], value));
+    story.wait(100ms);
+  }
+  EXPECT_TRUE(story.becomes_whole(keepers[0]));
+}
+
+TEST(Keepers, OneThatHasJustSaidThatItsDiskHasFailedIsNoCopy) {
+  Story story{6};
+  const NodeId keeper = story.keepers()[2];
+  story.host(keeper).input().disk_failed();
+  EXPECT_EQ(story.survey(story.bystanders()[0]).value_or(Health{.whole = 1}).whole, 0U);
+}
+
 TEST(Keepers, OneWhoseDiskIsInDoubtServesButItsShardIsNotWhole) {
   Story story{6};
   const std::vector<NodeId> keepers = story.keepers();

@@ -31,6 +31,41 @@ TEST(KnownLimits, AfterAPowerCutTheFifthKeeperMayHaveTheOnlyCopyOfTheLastWrite) 
   EXPECT_EQ(story.read(keepers[0], 10s), 8U);
 }
 
+TEST(KnownLimits, AfterAPowerCutFiveKeepersServeWithoutThreeOtherHosts) {
+  Story story{8};
+  const std::vector<NodeId> keepers = story.keepers();
+  ASSERT_TRUE(story.write(keepers[0], 7));
+  for (Machine& machine : story.cluster().machines()) machine.crash();
+  for (const NodeId keeper : keepers) story.host(keeper).start();
+  KNOWN_ISSUE("start-waits-for-other-hosts", story.read(keepers[0], 60s).has_value());
+  story.host(story.bystanders()[0]).start();
+  EXPECT_EQ(story.read(keepers[0], 10s), 7U);
+}
+
+// To those that run, this is the story above, however many they are.
+TEST(KnownLimits, AfterAPowerCutAnyThreeOtherHostsMayBeTheOnlyOnesThatKnowOfTheirSeats) {
+  Story story{20};
+  const std::vector<NodeId> first = story.keepers();
+  ASSERT_TRUE(story.write(first[0], 7));
+  std::map<NodeId, FakeDisk::Backup> backups;
+  for (Machine& machine : story.cluster().machines()) backups[machine.id()] = machine.disk().back_up();
+  for (const NodeId keeper : std::span{first}.last(3)) {
+    story.host(keeper).crash();
+    ASSERT_TRUE(story.becomes_whole(first[0]));
+  }
+  ASSERT_TRUE(story.write(first[0], 8));
+  const std::vector<NodeId> keepers = story.keepers();
+  for (Machine& machine : story.cluster().machines()) machine.crash();
+  for (const NodeId newcomer : std::span{keepers}.last(3)) backups.erase(newcomer);
+  for (const auto& [node, backup] : backups) {
+    story.host(node).disk().put_back(backup);
+    story.host(node).start();
+  }
+  EXPECT_EQ(story.read(first[0], 30s), std::nullopt);
+  for (const NodeId newcomer : std::span{keepers}.last(3)) story.host(newcomer).start();
+  EXPECT_EQ(story.read(first[0], 20s), 8U);
+}
+
 TEST(KnownLimits, ACheckpointDoesWithoutAnUnusedShard) {
   Story story{20, 1, 2};
   const std::vector<NodeId> unused = [&] {

@@ -1,4 +1,5 @@
 // Disks damage single versions, and say so.
+#include "checks/copies.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -32,6 +33,18 @@ TEST(Rot, EachCopyOfAPageInTurnIsMadeAgainAndNoKeeperStops) {
   EXPECT_EQ(story.view().generation, settled);
   story.destroy(writer);
   EXPECT_EQ(story.read(first[0]), 7U);
+}
+
+TEST(Rot, AShardIsNotWholeWhileACopyIsBeingMadeAgain) {
+  Story story{6};
+  const NodeId writer = story.bystanders()[0];
+  ASSERT_TRUE(story.write(writer, 7));
+  story.wait(1s);
+  const NodeId holder = holders(story).back();
+  story.host(holder).disk().latency = 500ms;
+  rot(story, holder);
+  ASSERT_TRUE(story.becomes_whole(writer));
+  require_three_copies(story.cluster());
 }
 
 TEST(Rot, PageWhoseCopiesAllRotAtOnceWaitsAndNeverReadsAsOlder) {

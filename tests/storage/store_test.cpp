@@ -1,6 +1,7 @@
 // The store as the node uses it, in real folders.
 #include <fmt/format.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 #include <xxhash.h>
 
 #include <fstream>
@@ -118,6 +119,26 @@ TEST_P(EitherDurability, OnlyTheVeryFirstStartIsFirst) {
   const Opened again = start(GetParam());
   EXPECT_FALSE(again.recovered.first_start);
   EXPECT_EQ(again.recovered.intact, GetParam() == Durability::disk);
+}
+
+TEST_P(EitherDurability, ACopyFromBeforeTheFirstStartIsNoNewCluster) {
+  fs::copy(folder, root / "backup");
+  start(GetParam());
+  fs::remove_all(folder);
+  fs::rename(root / "backup", folder);
+  const Opened opened = start(GetParam());
+  EXPECT_FALSE(opened.recovered.first_start);
+  EXPECT_TRUE(opened.recovered.intact);
+}
+
+TEST_P(EitherDurability, NorIsAFolderThatHasOutlivedItsFormatterAsASnapshotMay) {
+  fs::remove_all(folder);
+  const pid_t formatter = ::fork();
+  if (formatter == 0) ::_exit(format(folder, me) ? 0 : 1);
+  ASSERT_EQ(::waitpid(formatter, nullptr, 0), formatter);
+  const Opened opened = start(GetParam());
+  EXPECT_FALSE(opened.recovered.first_start);
+  EXPECT_TRUE(opened.recovered.intact);
 }
 
 TEST_P(EitherDurability, AWipedFolderIsLostAtEveryLaterStart) {

@@ -43,6 +43,8 @@ struct Recalled {
   bool intact = false;
   Generation blank_until{};  ///< That says nothing of a seat from before this.
   bool first_start = false;
+  /// As a newcomer: its disk has a seal for an earlier offer, which was called off, and that will do.
+  bool prepared = false;
   bool drained = false;
   Rewind wanted;
   Generation served{};  ///< The one that it served last, once all leases on earlier ones must be over.
