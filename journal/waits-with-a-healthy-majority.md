@@ -1,4 +1,4 @@
-# Four waits beside three healthy keepers
+# Five waits beside three healthy keepers
 
 Status: current.
 
@@ -10,9 +10,18 @@ The keepers are A to E. A replacement puts N in the place of E.
 ## After a power cut, four wait for the fifth
 
 A write is saved on A, B and E. All lose power, and A and B come back with older disks. A to D now hold exactly what they would if the write had never been made.
-`KnownLimits.AfterAPowerCutTheFifthKeeperMayHaveTheOnlyCopyOfTheLastWrite` tells that story, and the planted bug `cold-reset-by-four` goes on.
+`KnownLimits.AfterAPowerCutTheFifthKeeperMayHaveTheOnlyCopyOfTheLastWrite` tells that story, and the planted bug `cold-reset-by-four` goes on. So does `spec/seats.pml` with `NO_FIFTH_KEEPER`.
 
 Four would be enough if every save went to four keepers, but then two dead hosts would stop all writes. They would also be enough if no disk ever went back in time, which no keeper can check.
+
+## After a power cut, five wait for three other hosts
+
+C, D and E are replaced by three others, and a write is saved. All lose power. Every host but those three comes back with a disk from before the moves, and only two of those are present keepers.
+They hold exactly what they would if nothing had moved, however many they are. So no note on other hosts can shorten the wait.
+`KnownLimits.AfterAPowerCutAnyThreeOtherHosts*` tells that story. The planted bug `three-silent-hosts-passed-over` goes on, and so does the model with `NO_THIRD_ANSWER`.
+
+Only a rule on where seats may go can shorten it. There is one for machines: see [the bug](bugs/protocol/dead-machine-blocks-start.md). With five or six machines, two must be able to hold three seats, or two dead ones could not be replaced.
+A rule that kept each shard within two groups would help large clusters. But a shard follows its writer into any group, a seat at a time, and released folders obey no such rule.
 
 ## A checkpoint waits for a shard that nobody uses
 

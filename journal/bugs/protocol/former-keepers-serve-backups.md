@@ -20,7 +20,7 @@ Rejected:
 
 - Counting every retired host. Three that left long ago would hold up each start.
 - Asking at a cluster's very first start too. Opening 16,384 shards took 88 messages each, where 75 are allowed. Five folders that have never been started
-  are a new cluster. A copy of one can be made only between the formatting and the start, which one command does.
+  were taken for a new cluster, which was [wrong](unstarted-copies-pass-for-a-new-cluster.md).
 
 **Test.** `Finding.FormerKeepersWithDisksFromABackup*`, `Finding.AShardOnRetiredHosts*`, `Finding.ABlankDiskThatWasOfferedASeat*`, and for the cost
 `Finding.HostsThatHaveHandedOver*`.

@@ -6,7 +6,7 @@
 
 **Cause.** With two keepers away the newcomer's seal is needed. The reset waited half a lease for it and called the replacement off, and the next chose the same host.
 
-**Fix.** The steward counts each host's call-offs for that shard, and tries the one with the fewest. The wait doubles with each of that host's, up to eight leases.
+**Fix.** The steward counts each host's call-offs for that shard, and tries the one with the fewest. The wait doubles with each of that host's, up to eight leases. That was [undone](slow-spare-closes-shard.md).
 
 **Test.** `Keepers.TwoThatAreDeadAreReplacedAlthoughSparesHaveSlowDisks`.
 

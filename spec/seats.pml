@@ -1,0 +1,105 @@
+/* One shard's seats move, a write is saved, and all hosts lose power. Any disks then go back in time, but for
+ * three of the present keepers', and any hosts stay silent. No set of keepers may open without the write.
+ *
+ * MOVES bounds the search. Each NO_ switch removes one rule; see docs/model.md. */
+
+#define HOSTS (5 + MOVES)
+#define IN(set, host) (((set) >> (host)) & 1)
+
+short seated[MOVES + 1]; /* The hosts of each view, a bit each. */
+byte stored[HOSTS];      /* The newest view on each disk. Everybody knows the first. */
+byte newest;
+short holders, silent;
+byte host, count, absent;
+
+inline count_of(set) {
+  count = 0;
+  for (host : 0 .. HOSTS - 1) { count = count + IN(set, host) }
+}
+
+/* The record reaches three of the four that stay. The leaver may never hear of it. */
+inline move() {
+  byte leaver, newcomer, missed;
+  select(leaver : 0 .. HOSTS - 1);
+  IN(seated[newest], leaver);
+  /* A former keeper, or the next of the hosts that never were one. */
+  select(newcomer : 0 .. 5 + newest);
+  !IN(seated[newest], newcomer);
+  seated[newest + 1] = seated[newest] & ~(1 << leaver) | (1 << newcomer);
+  newest++;
+  for (host : 0 .. HOSTS - 1) {
+    if
+    :: !IN(seated[newest], host)
+    :: IN(seated[newest], host) -> stored[host] = newest
+    :: IN(seated[newest], host) && (host == newcomer || !missed) ->
+#ifndef NO_NEWS_OF_MOVES
+       stored[host] + 1 == newest;
+#endif
+       missed = missed || host != newcomer
+    fi
+  }
+  leaver = 0; newcomer = 0; missed = 0
+}
+
+inline save() {
+  for (host : 0 .. HOSTS - 1) {
+    if
+    :: IN(seated[newest], host) -> holders = holders | (1 << host)
+    :: skip
+    fi
+  }
+  count_of(holders);
+  count == 3
+}
+
+/* Only a disk that forgets all about later views can help `view` to open. */
+inline lose_power(view) {
+  count = 0;
+  for (host : 0 .. HOSTS - 1) {
+    if
+    :: absent < 3 -> absent++; silent = silent | (1 << host)
+    :: stored[host] <= view
+    :: !IN(seated[newest], host) || count < 2 ->
+       count = count + IN(seated[newest], host);
+       holders = holders & ~(1 << host)
+    fi;
+    stored[host] = 0
+  }
+}
+
+/* No host that answers knows of a later view. */
+inline open(view) {
+  count_of(silent & seated[view]);
+#ifdef NO_FIFTH_KEEPER
+  count <= 1;
+#else
+  count == 0;
+#endif
+  count_of(silent);
+#ifdef NO_THIRD_ANSWER
+  count <= 3;
+#else
+  count <= 2;
+#endif
+  assert(view == newest && (holders & ~silent) != 0)
+}
+
+init {
+  byte view;
+  seated[0] = 31;
+  do
+  :: atomic { newest < MOVES -> move() }
+  :: break
+  od;
+  atomic {
+    select(view : 0 .. newest);
+    /* States that differ only in the other views are alike from here on. */
+    for (host : 0 .. MOVES) { seated[host] = (host == view || host == newest -> seated[host] : 0) }
+    for (host : 0 .. HOSTS - 1) { stored[host] = (stored[host] > view -> newest : 0) }
+  }
+  if
+  :: view == newest -> atomic { save() }
+  :: else
+  fi;
+  atomic { lose_power(view); open(view) }
+}
