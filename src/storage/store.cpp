@@ -68,10 +68,11 @@ void repair_witness(const Folder& folder, Parity& parity) {
   } catch (const Damage&) {
     if (!restore()) throw;
   } catch (const Unreadable&) {
-    if (!parity.newest_note()) throw;
     // Less than a whole block would have to be read first.
-    open_file(folder.witness(), Caching::buffered)->wipe(std::array<std::uint64_t, 1>{});
-    restore();
+    const auto wipe = [&] {
+      open_file(folder.witness(), Caching::buffered)->wipe(std::array<std::uint64_t, 1>{});
+    };
+    if (!parity.newest_note() || !attempt(wipe) || !restore()) throw;
   }
 }
 
