@@ -65,7 +65,7 @@ class Retired(HostsTest):
         for note in self.folder.glob(".fdsm-*"):
             note.unlink()
         retired.process.send_signal(signal.SIGCONT)
-        eventually(lambda: retired.process.poll() is not None, "the retired host left")
+        retired.process.wait(25)
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@
 - **Cause:** A launcher that has missed the others' visit sees what one sees whose others are late, and leaving early would make those wait.
 - **Fix:** In a cluster with retired hosts, a launcher that has been served changes a note as it leaves. If the note changes while a retired host
   waits, and no working host answers, that shortens its wait as service does.
-- **Test:** `launch.retired`: `test_nor_does_one_stay_that_has_missed_the_others_short_visit`.
+- **Test:** `launch.retired`: `test_nor_does_one_stay_that_has_missed_the_others_visit_and_gets_no_note`.
 - **Cost:** A small file, which a retired host reads four times in a lease.
 
 ## It still stayed where hosts share no folder
