@@ -104,6 +104,8 @@ class Python(ScriptTest):
                     block.protect(name, field)
                 field = queue.pop(0); block.checkpoint(4)
                 assert eval("rate") == 5
+                ring = [numpy.zeros(9) for _ in "xyz"]; block.protect("x", ring[0])
+                block.protect("t", t := numpy.zeros(9)); fields["t"] = t; t = t * 2; ring.append(ring.pop(0))
                 locals().clear(); block.checkpoint(5)
                 del view; block.release("a")
             model()
@@ -181,15 +183,14 @@ class Names(ScriptTest):
     def test_a_resized_array_that_begins_as_zeros_each_time_goes_on_after_a_kill(self):
         self.job(
             """
-            step = block.restore(); block.protect("u", u := numpy.zeros(9 if step else 8))
+            step = block.restore(); block.protect("u", u := numpy.zeros(9 if step + rank else 8))
             for step in range(step + 1, 4):
                 u += 1; block.unprotect("u"); block.protect("u", new := numpy.zeros(9))
                 new[:] = u[0]; u = new; block.checkpoint(step)
                 if step == 2:
                     die()
             assert all(u == 3)
-            """,
-            ranks=1,
+            """
         )
 
     def test_a_phase_cannot_take_the_name_of_one_that_was_saved_at_its_end(self):

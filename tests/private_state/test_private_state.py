@@ -268,7 +268,10 @@ class Variables(ScriptTest):
                 if os.fork() == 0:
                     save(value, u); os._exit(0)
                 assert os.wait()[1] == 0
-            assert block.restore() == 5 and all(u == 5)
+            u[:] = 3
+            if os.fork() == 0:
+                os._exit("another process" not in refusal(save, 6, u))
+            assert os.wait()[1] == 0 and block.restore() == 5 and all(u == 5)
             """,
             ranks=1,
         )

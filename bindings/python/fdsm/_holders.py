@@ -100,16 +100,17 @@ def first_swapped(places: dict[str, Place], before: dict[Holder, Place]) -> str 
     """Right programs show each sign of a swap too, so it takes two."""
     now = find_holders()
     moves = [(holder, old, now[holder]) for holder, old in before.items() if now.get(holder, old) != old]
-    queues = {row for row, index in before.keys() ^ now.keys() if type(index) is int}
+    queues = {row for row, index in before if type(index) is int and (index > 1 or (row, index) not in now)}
     moves = [(holder, old, new) for holder, old, new in moves if new[1] == old[1] and holder[0] not in queues]
     for name, (start, count) in places.items():
-        for (_, key), old, new in moves:
+        for (container, key), old, new in moves:
             if not (old[0] <= start and start + count <= sum(old) and old[1] < 2 * count):
                 continue
             reached = {new}
             while further := {to for _, place, to in moves if place in reached} - reached:
                 reached |= further
             has_left_all = all(now.get(holder) != old for holder, place in before.items() if place == old)
-            if (old in reached) + has_left_all + (key == name) >= 2:
+            is_beside = any(place == old and holder[0] == container for holder, place in now.items())
+            if is_beside and (old in reached) + has_left_all + (key == name) >= 2:
                 return name
     return None

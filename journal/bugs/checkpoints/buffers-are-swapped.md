@@ -16,6 +16,7 @@
   among their holders, the array has left all of them, and the holder is called as the protection is. Other swaps go unseen. Looking at a function's
   variables had also erased names that `exec` had set.
   In C++ a vector that was moved from and used again had passed for swapped. Its old elements must now be found in a vector within a kilobyte of it.
+  The old array must also still be held beside the new, and lists of over two do not count: a reused name and a ring of members had been refused.
 - **Test:** `Python.test_buffers_that_are_swapped_must_be_protected_again`, `private_state.moved`.
   `Cxx.test_pointers_that_are_swapped_behind_the_librarys_back` marks the rest as a known issue.
 - **Cost:** In Python each checkpoint and each first protection looks through the variables of the calling functions. A program that swaps without

@@ -9,5 +9,7 @@
   A second tester broke both guesses, with a work buffer that members share and with an index that comes back to zero. So only a name that was
   protected before the restore is now taken for live, and always. Any other is refused unless it has its first or saved values.
   Zeros pass for first values, since that refused a later stage which reads the saved value into a new array.
+  A child whose variable is as its parent last had it, while another child has saved other values, may be stale or have come back to them. That is
+  refused.
 - **Test:** `Variables.test_a_new_handle_or_a_child_does_not_roll_a_live_variable_back`.
 - **Cost:** Two digests of the variable in such a call.

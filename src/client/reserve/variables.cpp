@@ -11,6 +11,9 @@ namespace {
 using arrays::Checked;
 using Turn = RankStore::Turn;
 
+/// No phase of a program is shorter.
+constexpr std::uint64_t few_steps = 4;
+
 constexpr const char* advice_if_stale =
     "; to begin it anew, end its protection after fdsm_restore and only then protect it, "
     "or else start over with --fresh";
@@ -148,16 +151,23 @@ Checked<bool> Variables::take_up(const RankStore& store, const std::string& name
   const auto equals = [&](const RankStore::Entry& copy) {
     return copy.checksum == Reserve::checksum_of(copy.at, given.memory);
   };
-  // It is as this process left it, and another of the rank may have saved a later value.
-  if (left.last_copy ? equals(*left.last_copy) : digest_of(given.memory) == left.first_digest) return false;
+  const RankStore::Entry* saved = store.value_of(name);
+  const bool is_as_left =
+      left.last_copy ? equals(*left.last_copy) : digest_of(given.memory) == left.first_digest;
   if (left.is_early && given.memory.data() == left.memory.data() &&
       given.memory.size() == left.memory.size() && given.form == left.form) {
+    // It may have come back to those values, or have missed that process's steps.
+    if (is_as_left && saved != nullptr && !equals(*saved)) {
+      return arrays::refuse(
+          "another process of this rank has saved other values of variable '" + name +
+          "'; to keep these, end its protection first, and to have those, do not protect it in the parent");
+    }
     left.handle = given.handle;
     return variables_.emplace(name, left).second;
   }
-  const RankStore::Entry* saved = store.value_of(name);
   const bool is_blank = Reserve::checksum_of(0, given.memory) == 0;
-  if (saved == nullptr || is_blank || equals(*saved) || digest_of(given.memory) == left.first_digest)
+  if (saved == nullptr || is_as_left || is_blank || equals(*saved) ||
+      digest_of(given.memory) == left.first_digest)
     return false;
   return arrays::refuse(
       "variable '" + name +
@@ -186,10 +196,10 @@ Checked<void> Variables::add_late(RankStore& store, std::uint64_t step, const st
   if (saved != nullptr && saved->turn >= Turn::renewed) turns_.emplace(name, Turn{saved->turn});
   if (first_sizes_.try_emplace(name, given.memory.size()).first->second != given.memory.size())
     turns_[name] = Turn::resized;
-  // An array that is resized may well begin in the same way each time.
+  // An array that is often made anew may well begin in the same way each time.
   if (saved != nullptr && saved->turn != Turn::first &&
       saved->origin != shortened(variable.digest_put_back) &&
-      (saved->turn != Turn::resized || saved->origin != shortened(variable.first_digest)))
+      (saved->turn == Turn::later || saved->origin != shortened(variable.first_digest)))
     of_later_turns_.emplace(name, *saved);
   unclaimed_.erase(name);
   variables_.emplace(name, std::move(variable));
@@ -237,6 +247,9 @@ Checked<void> Variables::end(RankStore& store, const std::string& name) {
   finished_.erase(name);
   if (!ended) passed_over_.erase(name);
   if (ended && saved == nullptr) ++unseen_[name];
+  if (ended && saved != nullptr && ended.mapped().follows_another && ended.mapped().digest_put_back == 0 &&
+      last_step_ - ended.mapped().begun_at == 1)
+    turns_.emplace(name, Turn::renewed);
   if (!ended || saved == nullptr || ended.mapped().watch->freed() ||
       (has_gone_on_ ? early_names_.contains(name) : saved->turn == Turn::first))
     return drop(store, name);
@@ -288,7 +301,6 @@ Checked<void> Variables::make_room(RankStore& store, const Named& variables) {
 }
 
 Checked<void> Variables::take(RankStore& store, std::uint64_t step) {
-  constexpr std::uint64_t few_steps = 4;
   const std::uint64_t steps = steps_since_ != 0 ? steps_since_ : step - std::min(step, taken_step_);
   for (auto& [name, count] : unseen_) {
     if (std::exchange(count, 0) * few_steps > steps) turns_.emplace(name, Turn::renewed);
