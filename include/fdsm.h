@@ -123,8 +123,6 @@ int fdsm_protect(fdsm_t* dsm, const char* name, void* pointer, size_t bytes);
 /* The same, where `form` is any text for what the bytes mean, such as a type and a shape. It is FDSM_INVALID
  * to give the name another while it is protected, or to have a value of another put back. */
 int fdsm_protect_as(fdsm_t* dsm, const char* name, void* pointer, size_t bytes, const char* form);
-/* For bindings. The variable's memory is that of this std::vector, so a swap of that refuses checkpoints. */
-int fdsm_note_vector(fdsm_t* dsm, const char* name, const void* vector);
 /* For interpreters. A module of the program has this text, so a change of that may have renamed a variable.
  */
 int fdsm_note_code(fdsm_t* dsm, const char* module, const void* text, size_t bytes);

@@ -307,8 +307,6 @@ class Block {
       const std::span all = bytes_of(data);
       // An empty vector's null pointer would end the protection.
       protect(name, all.empty() ? static_cast<void*>(this) : all.data(), all.size_bytes());
-      if constexpr (!std::ranges::view<std::remove_cvref_t<Data>>)
-        check(fdsm_note_vector(handle(), name.c_str(), std::addressof(data)));
     } else {
       static_assert(std::is_lvalue_reference_v<Data>, "a temporary cannot be protected");
       static_assert(!std::is_pointer_v<std::remove_cvref_t<Data>>, "a pointer needs its count of bytes");

@@ -192,15 +192,7 @@ void Processes::let_own_sections_in() {
   }
 }
 
-bool Processes::section_sleeps_since(Time since) {
-  const auto seen = std::exchange(pipe_waits_, {});
-  for (const auto& [id, process] : processes_) {
-    if (process.attempt != context_.attempt || !attendees_.contains(process.rank) || !in_section(id))
-      continue;
-    if (const std::uint64_t wait = context_.ports.programs.wait_between(id, attendees_.at(process.rank)))
-      pipe_waits_[wait] = seen.contains(wait) ? seen.at(wait) : context_.now;
-  }
-  if (std::ranges::any_of(pipe_waits_, [&](const auto& wait) { return wait.second <= since; })) return true;
+bool Processes::section_sleeps_since(Time since) const {
   return std::ranges::any_of(calls_, [&](const auto& entry) {
     const Pending& made = *entry.second;
     if (made.since > since || processes_.at(made.process).attempt != context_.attempt) return false;

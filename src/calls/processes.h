@@ -186,7 +186,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void hold_back_the_absent();
   [[nodiscard]] bool puts_own_sections_off(ProcessId id) const;
   void let_own_sections_in();
-  [[nodiscard]] bool section_sleeps_since(Time since) override;
+  [[nodiscard]] bool section_sleeps_since(Time since) const override;
   [[nodiscard]] bool advised_to_stay(ProcessId id, Process& process);
 
   // processes.cpp
@@ -234,7 +234,6 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   SectionPages sections_{context_, coherence_};
   boost::unordered_flat_map<CallId, std::unique_ptr<Pending>> calls_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint64_t> open_refreshes_;  ///< By rank and array.
-  std::map<std::uint64_t, Time> pipe_waits_;  ///< Of sections, with when each was first seen.
   std::vector<CallId> blocked_;
   std::vector<ProcessId> retiring_;
   /// For undone stores, once the page has done with the operation that showed it.

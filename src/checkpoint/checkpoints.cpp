@@ -18,8 +18,9 @@ constexpr const char* overwritten =
     "no checkpoint was taken: the program has written to the block's end, where "
     "fdsm_protect and fdsm_keep_file keep another rank's data";
 constexpr const char* section_sleeps =
-    "a rank's process holds a lock, and has long waited for a word, a lock or a pipe, perhaps for the end of "
-    "this call; let its section end first";
+    "a rank's process holds a lock, and has long waited for a word or another lock, perhaps for the end of "
+    "this call; "
+    "let its section end first";
 
 }  // namespace
 
@@ -187,7 +188,7 @@ Task Checkpoints::quiesce() {
     call_.enter(Phase::called);
     co_await await_sections(patience);
     const Time long_ago = context_.now - leases_of_sleep * context_.settings.lease;
-    co_await meet(users_.section_sleeps_since(long_ago) && began <= long_ago);
+    co_await meet(began <= long_ago && users_.section_sleeps_since(long_ago));
     if (objected()) co_return void(call_.answer = refusal(section_sleeps));
   }
   // Before the next meeting, or a faster rank's write could land on a dirty page and carry its stores away.

@@ -16,7 +16,7 @@ class CheckpointUsers : public OwnCalls {
   /// count.
   [[nodiscard]] virtual bool use_locks(std::optional<ProcessId> alone) const = 0;
   /// Whether a rank's process that holds one has been in a single wait for a word or a lock for so long.
-  [[nodiscard]] virtual bool section_sleeps_since(Time since) = 0;
+  [[nodiscard]] virtual bool section_sleeps_since(Time since) const = 0;
   /// Some may begin no section from now on, or may again.
   virtual void close_sections() = 0;
   virtual void open_sections() = 0;

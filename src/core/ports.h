@@ -229,8 +229,6 @@ class Programs {
   }
   /// A sum over the numbers of the steps that it has passed since the last time. Likewise.
   [[nodiscard]] virtual std::uint32_t take_step_numbers(ProcessId /*process*/) { return 0; }
-  /// Names the wait in which one process sleeps until the other writes to a pipe. Zero if there is none.
-  [[nodiscard]] virtual std::uint64_t wait_between(ProcessId /*reader*/, ProcessId /*writer*/) { return 0; }
   /// Of that rank's processes, with the furthest of those that have gone. Valid for this turn.
   [[nodiscard]] virtual std::vector<Desk*> desks(std::uint32_t /*attempt*/, std::uint32_t /*rank*/) {
     return {};

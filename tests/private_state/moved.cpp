@@ -46,17 +46,6 @@ int main() try {
   protect_interior();
   expect(!is_refused(), "its new address is saved");
 
-  std::vector<double> now(9), next(9);
-  block.protect("now", now);
-  std::swap(now, next);
-  expect(is_refused(), "a vector that has been swapped is refused");
-  block.protect("now", now);
-  expect(!is_refused(), "its new elements are saved");
-  std::vector<std::vector<double>> heirs;
-  heirs.push_back(std::move(now));
-  now.assign(9, 1);
-  expect(!is_refused(), "so they are once they have been moved into another vector");
-
   void* cells = std::calloc(100, 1);
   block.protect("cells", cells, 100);
   // It cannot grow in place, since one of this size is mapped by itself.

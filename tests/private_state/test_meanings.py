@@ -47,71 +47,16 @@ class Python(ScriptTest):
             ranks=1,
         )
 
-    def test_buffers_that_are_swapped_must_be_protected_again(self):
-        self.job(
-            """
-            import types
-            def local(u, v):
-                block.protect("local", u); block.checkpoint(1)
-                u, v = v, u
-                assert "'local'" in refusal(block.checkpoint, 2)
-                block.unprotect("local")
+    def test_buffers_that_are_swapped_behind_the_librarys_back(self):
+        code = """
             u, v = numpy.zeros(9), numpy.ones(9)
-            sea = types.SimpleNamespace(levels={"now": numpy.zeros(9), "next": numpy.ones(9)})
-            block.protect("u", u); block.protect("v", v); block.protect("now", sea.levels["now"])
-            block.restore(); local(*numpy.ones((2, 9)))
-            u, v = v, u
-            assert "'u'" in refusal(block.checkpoint, 2) and "'u'" in refusal(block.restore)
-            block.protect("u", u)
-            assert "'v'" in refusal(block.checkpoint, 2)
-            block.protect("v", v); block.checkpoint(2)
-            sea.levels["now"], sea.levels["next"] = sea.levels["next"], sea.levels["now"]
-            assert "'now'" in refusal(block.checkpoint, 3)
-            """,
-            ranks=1,
-        )
-
-    def test_so_must_arguments_slots_and_arrays_whose_interior_is_protected(self):
-        self.job(
+            block.protect("u", u); block.restore()
+            u, v = v, u; block.checkpoint(1)
+            block.protect("u", u); block.restore(); print("restored", u[0])
             """
-            class Sea:
-                __slots__ = "now", "next"
-            def solve(u, v):
-                block.protect("u", u[1:-1]); block.protect("u", u[1:-1])
-                u, v = v, u
-                assert "'u'" in refusal(block.checkpoint, 1)
-            sea = Sea(); sea.now, sea.next, *both = (numpy.zeros(9) for _ in range(4))
-            block.protect("heat", sea.now); block.restore(); solve(*both)
-            sea.now, sea.next = sea.next, sea.now
-            assert "'heat'" in refusal(block.checkpoint, 1)
-            """,
-            ranks=1,
-        )
-
-    def test_a_variable_that_goes_over_several_arrays_is_no_swap(self):
-        self.job(
-            """
-            def model():
-                fields, view = {}, block.array("a", 9)
-                for name in "uvw":
-                    block.protect(name, field := numpy.zeros(9))
-                    fields[name] = field
-                block.restore()
-                for step, field in enumerate(fields.values(), 1):
-                    block.checkpoint(step)
-                exec("rate = 5"); queue = [numpy.zeros(9) for _ in "abc"]
-                for name, field in zip("abc", queue):
-                    block.protect(name, field)
-                field = queue.pop(0); block.checkpoint(4)
-                assert eval("rate") == 5
-                ring = [numpy.zeros(9) for _ in "xyz"]; block.protect("x", ring[0])
-                block.protect("t", t := numpy.zeros(9)); fields["t"] = t; t = t * 2; ring.append(ring.pop(0))
-                locals().clear(); block.checkpoint(5)
-                del view; block.release("a")
-            model()
-            """,
-            ranks=1,
-        )
+        output = self.job(code, ranks=1)
+        with known_issue("swapped-buffers"):
+            self.assertIn("restored 1", output)
 
 
 class Names(ScriptTest):
@@ -370,19 +315,6 @@ class Released(ScriptTest):
 class Cxx(ScriptTest):
     def test_freed_memory_and_whole_objects(self):
         run(*self.command(2), BUILD / "bin" / "test-moved")
-
-    def test_pointers_that_are_swapped_behind_the_librarys_back(self):
-        source = """
-            int main(void) {
-              fdsm_t* dsm; long levels[2] = {0, 1}, *u = levels;
-              CHECK(!fdsm_attach(0, &dsm) && !fdsm_protect(dsm, "u", u, 8) && !fdsm_restore(dsm, 0));
-              u = levels + 1;
-              CHECK(!fdsm_checkpoint(dsm, 1) && !fdsm_protect(dsm, "u", u, 8) && !fdsm_restore(dsm, 0));
-              printf("restored %ld", *u);
-            }"""
-        output = run(*self.command(1), c_program(self.folder, source))
-        with known_issue("swapped-buffers"):
-            self.assertIn("restored 1", output)
 
 
 class Fortran(ScriptTest):

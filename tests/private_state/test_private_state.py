@@ -9,6 +9,7 @@ import textwrap
 import time
 import unittest
 
+from known_issue import known_issue
 from scripts import PREAMBLE, ScriptTest
 from jobs import JobTest, node_pid, rank_pid, steps
 from user import BUILD, FDSM, Background, attempt, cluster, python_on, run
@@ -246,35 +247,37 @@ class Variables(ScriptTest):
                 assert "another handle" in refusal(block.unprotect, "heat")
                 block.restore(); block.checkpoint(1)
             assert all(sea) and not any(ice)
-            other.close(); block.protect("heat", ice)
+            other.close(); block.protect("heat", sea)
             """
         )
 
     def test_a_new_handle_or_a_child_does_not_roll_a_live_variable_back(self):
         self.job(
             """
-            def save(step, array):
-                with fdsm.attach() as own:
-                    own.protect("u", array); own.checkpoint(step)
             with fdsm.attach() as first:
                 first.protect("u", u := numpy.zeros(900)); first.restore(); u += 1; first.checkpoint(1)
-            for value in 0, 1, 1, 0, 3:
-                u[:] = value; save(2, u)
-                assert all(u == value)
-            assert "has changed" in refusal(save, 2, u + 1)
-            block.protect("u", u)
-            for value in 4, 5:
-                u[:] = value
-                if os.fork() == 0:
-                    save(value, u); os._exit(0)
-                assert os.wait()[1] == 0
-            u[:] = 3
+            u += 1
             if os.fork() == 0:
-                os._exit("another process" not in refusal(save, 6, u))
-            assert os.wait()[1] == 0 and block.restore() == 5 and all(u == 5)
+                os._exit("would undo" not in refusal(fdsm.attach().protect, "u", u))
+            assert os.wait()[1] == 0 and "would undo" in refusal(block.protect, "u", u)
+            block.unprotect("u"); block.protect("u", u); block.checkpoint(2)
+            assert block.restore() == 2 and all(u == 2)
             """,
             ranks=1,
         )
+
+    def test_nor_one_that_was_protected_only_after_the_restore(self):
+        code = """
+            block.restore(); u = numpy.zeros(9)
+            for step in 1, 2:
+                u += 1
+                with fdsm.attach() as own:
+                    own.protect("u", u); own.checkpoint(step)
+            print("ends with", u[0])
+            """
+        output = self.job(code, ranks=1)
+        with known_issue("new-handle-rolls-back"):
+            self.assertIn("ends with 2", output)
 
     def test_one_that_begins_anew_in_each_handle_gets_the_saved_value(self):
         self.job(
@@ -284,12 +287,6 @@ class Variables(ScriptTest):
                 with fdsm.attach() as own:
                     own.protect("u", u := numpy.zeros(9)); u += 1; own.checkpoint(step)
             assert all(u == 3)
-            u += 1
-            assert "has changed" in refusal(block.protect, "u", u)
-            with fdsm.attach() as own:
-                own.protect("v", v := numpy.ones(9)); v += 1; own.checkpoint(4)
-            block.protect("v", v := numpy.zeros(9))
-            assert all(v == 2)
             """,
             ranks=1,
         )

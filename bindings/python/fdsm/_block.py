@@ -377,7 +377,7 @@ class Block:
 
     def restore(self) -> int:
         """Puts the block back to the last checkpoint and returns its step. With none, takes one as step 0."""
-        self._open.protected.before_restore()
+        self._open.protected.check()
         with raising_theirs():
             return self._word(c.fdsm_restore)
 

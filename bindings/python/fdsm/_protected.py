@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 
 from ._callbacks import Callbacks
 from ._errors import Invalid
-from ._holders import Holder, Place, find_holders, first_swapped, place_of
 from ._modules import Modules
 
 
@@ -50,38 +49,19 @@ class Protected:
     def __init__(self) -> None:
         self._arrays: dict[str, NDArray[Any]] = {}
         self._watched: set[str] = set()
-        self._places: dict[str, Place] = {}  # Of those that must not be swapped.
-        self._holders: dict[Holder, Place] = {}
-        self._has_restored = False
-        self._known: set[str] = set()
         self._checks = 0
         self.modules = Modules()
 
     def add(self, name: str, array: NDArray[Any], is_temporary: bool, callbacks: Callbacks) -> None:
-        # A program that protects a name at a new place knows that it must.
-        is_new, stays = name not in self._known, self._places.get(name) == place_of(array)
         self.remove(name)
         self._arrays[name] = array
         # Memory that NumPy does not own may be in use without any array.
         if not is_temporary and isinstance(array.base, np.ndarray) and array.base.flags.owndata:
             self._watched.add(name)
-        if is_new or stays:
-            self._places[name] = place_of(array)
-        if is_new:
-            self._known.add(name)
-            self._holders = find_holders()
         if self._checks == 0:
             self.check_after(callbacks)
 
-    def before_restore(self) -> None:
-        # By now each array is where the program keeps it.
-        if self._places and not self._has_restored:
-            self._holders = find_holders()
-        self._has_restored = True
-        self.check()
-
     def remove(self, name: str) -> None:
-        self._places.pop(name, None)
         self._watched.discard(name)
         self._arrays.pop(name, None)
 
@@ -97,8 +77,3 @@ class Protected:
                     f"the program no longer has the array that is protected as '{name}', as after u = u + 1; "
                     "assign in place, as in u[...] = u + 1, or protect the new array, or end its protection"
                 )
-        if self._places and (swapped := first_swapped(dict(self._places), self._holders)):
-            raise Invalid(
-                f"the variable that is protected as '{swapped}' has another array, as after u, v = v, u; "
-                "protect the new array under that name before each step or checkpoint"
-            )

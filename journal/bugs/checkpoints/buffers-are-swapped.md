@@ -4,7 +4,7 @@
 - **How it showed:** After `u, v = v, u` or `std::swap(u, v)` with no new protection, a restart from an odd step went on from the other time level,
   with status 0.
 - **Cause:** The library has only the address, and a swap frees nothing.
-- **Fix:** The bindings that can see the variable now refuse the checkpoint. C++ tells the library where the vector lies. Python notes which
+- **Fix:** None. This was built, and undone. The bindings that can see the variable refuse the checkpoint. C++ tells the library where the vector lies. Python notes which
   variables, attributes and items hold the array, and refuses once none of them does and one has a like array. Its first version refused a loop
   variable that went over all fields, so a holder that has served two names no longer counts, and holders are noted again at the first restore.
   Following the variable was rejected: a stale holder would then save other bytes in silence. **No fix is possible in C**, nor in Fortran, whose
@@ -17,7 +17,7 @@
   variables had also erased names that `exec` had set.
   In C++ a vector that was moved from and used again had passed for swapped. Its old elements must now be found in a vector within a kilobyte of it.
   The old array must also still be held beside the new, and lists of over two do not count: a reused name and a ring of members had been refused.
-- **Test:** `Python.test_buffers_that_are_swapped_must_be_protected_again`, `private_state.moved`.
-  `Cxx.test_pointers_that_are_swapped_behind_the_librarys_back` marks the rest as a known issue.
-- **Cost:** In Python each checkpoint and each first protection looks through the variables of the calling functions. A program that swaps without
-  telling fdsm, and swaps back after a restore, is refused too.
+  **After three rounds each rule still refused some right program, and missed some swaps, so all were taken out.** The search had also made a
+  checkpoint take 160 times the processor time beside a large list.
+- **Test:** `Python.test_buffers_that_are_swapped_behind_the_librarys_back`, which is expected to fail.
+- **Cost:** None.

@@ -5,8 +5,8 @@
   for the checkpoint's end.
 - **Cause:** The caller's process got no lock until the end, and the checkpoint waited for sections without bound.
 - **Fix:** After 24 leases in one call, the process's sections count like those of the rank's other processes. A section that has slept in one wait
-  for twelve leases refuses the call in all ranks. A bound on all sections was rejected, since a long one is promised to be waited for. The node also
-  looks in `/proc` for a section that sleeps in a read of a pipe which the caller can write to. Any other wait outside the library, such as on a
-  socket, a semaphore or a file, does not say whom it is for, and still hangs.
-- **Test:** `Gathering.ASectionOfTheCallersOwnProcessIsLetIn*`, `Gathering.ASectionThatWorksIsWaitedFor*`, `private_state.sections`.
+  for twelve leases refuses the call in all ranks. A bound on all sections was rejected, since a long one is promised to be waited for. So one that
+  waits outside the library, as on a pipe, still hangs. A look in `/proc` for a read of a pipe that the caller can write to was built, and undone.
+  It missed sockets and semaphores, and refused a working section beside a thread that idled on a pipe.
+- **Test:** `Gathering.ASectionOfTheCallersOwnProcessIsLetIn*`, `Gathering.ASectionThatWorksIsWaitedFor*`. `private_state.sections` is expected to fail.
 - **Cost:** A section that would have woken later than that refuses a checkpoint.

@@ -99,11 +99,6 @@ int PrivateState::release(Attachment& self, const std::string& name) {
   return with_store(self, [&](RankStore& store) { return variables_.end(store, name); });
 }
 
-void PrivateState::note_vector(const std::string& name, const void* vector) {
-  const std::lock_guard lock{mutex_};
-  variables_.note_vector(name, vector);
-}
-
 void PrivateState::note_code(std::string_view name, std::span<const std::byte> text) {
   const std::lock_guard lock{mutex_};
   variables_.edition().note(name, text);
@@ -175,7 +170,7 @@ int PrivateState::pass(std::optional<std::uint64_t> step) {
 int PrivateState::before_checkpoint(bool& any) {
   const std::lock_guard lock{mutex_};
   if (stage_ == Stage::refused) return refuse_unrestored();
-  const auto sound = variables_.check_none_moved().and_then([&] { return variables_.check_none_renamed(); });
+  const auto sound = variables_.check_none_freed().and_then([&] { return variables_.check_none_renamed(); });
   if (!sound) return arrays::report(sound.error());
   if (stage_ == Stage::registering) stage_ = Stage::checkpointed;
   any = takes_any();
@@ -298,14 +293,6 @@ int fdsm_protect_as(fdsm_t* dsm, const char* name, void* pointer, size_t bytes, 
       return fail(Outcome::invalid, label + " lies in the block, which every checkpoint keeps already");
     return self.private_state.protect(
         self, name, {{static_cast<std::byte*>(pointer), bytes}, form != nullptr ? form : "", &self});
-  });
-}
-
-int fdsm_note_vector(fdsm_t* dsm, const char* name, const void* vector) {
-  return with_attachment(dsm, [&](Attachment& self) -> int {
-    if (name == nullptr || vector == nullptr) return given_null("fdsm_note_vector");
-    if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
-    return self.private_state.note_vector(name, vector), FDSM_OK;
   });
 }
 

@@ -20,7 +20,6 @@ class PrivateState {
 
   [[nodiscard]] int protect(Attachment& self, const std::string& name, const Variables::Given& variable);
   [[nodiscard]] int release(Attachment& self, const std::string& name);
-  void note_vector(const std::string& name, const void* vector);
   void note_code(std::string_view name, std::span<const std::byte> text);
   [[nodiscard]] int keep_file(Attachment& self, KeptFile file);
   [[nodiscard]] bool keeps_files();

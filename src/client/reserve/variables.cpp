@@ -76,13 +76,8 @@ Checked<void> Variables::check_own(const std::string& name, const Attachment& ha
                         "' is protected through another handle of this process; give each a name of its own");
 }
 
-Checked<void> Variables::check_none_moved() const {
+Checked<void> Variables::check_none_freed() const {
   for (const auto& [name, variable] : variables_) {
-    if (variable.vector_watch && variable.vector_watch->has_exchanged(variable.memory)) {
-      return arrays::refuse("the vector of variable '" + name +
-                            "' has other elements than were protected, as after a swap; protect it again "
-                            "whenever it is swapped or moved");
-    }
     if (!variable.watch->freed()) continue;
     return arrays::refuse(
         "the memory of variable '" + name +
@@ -145,44 +140,27 @@ Checked<void> Variables::note_missing(const RankStore& store, const std::string&
   return {};
 }
 
-Checked<bool> Variables::take_up(const RankStore& store, const std::string& name, const Given& given) {
-  if (!left_.contains(name)) return false;
-  History left = left_.at(name);
-  const auto equals = [&](const RankStore::Entry& copy) {
-    return copy.checksum == Reserve::checksum_of(copy.at, given.memory);
-  };
-  const RankStore::Entry* saved = store.value_of(name);
-  const bool is_as_left =
-      left.last_copy ? equals(*left.last_copy) : digest_of(given.memory) == left.first_digest;
-  if (left.is_early && given.memory.data() == left.memory.data() &&
-      given.memory.size() == left.memory.size() && given.form == left.form) {
-    // It may have come back to those values, or have missed that process's steps.
-    if (is_as_left && saved != nullptr && !equals(*saved)) {
-      return arrays::refuse(
-          "another process of this rank has saved other values of variable '" + name +
-          "'; to keep these, end its protection first, and to have those, do not protect it in the parent");
-    }
-    left.handle = given.handle;
-    return variables_.emplace(name, left).second;
-  }
-  const bool is_blank = Reserve::checksum_of(0, given.memory) == 0;
-  if (saved == nullptr || is_as_left || is_blank || equals(*saved) ||
-      digest_of(given.memory) == left.first_digest)
-    return false;
-  return arrays::refuse(
-      "variable '" + name +
-      "' has changed since this process or its parent last had it protected; to keep these "
-      "values, end its protection first, and to have the checkpoint's, give it its first values");
+Checked<void> Variables::check_not_live(const std::string& name, const Variable& variable) const {
+  if (!left_.contains(name)) return {};
+  const History& left = left_.at(name);
+  if (!left.is_early || variable.memory.data() != left.memory.data() ||
+      variable.first_digest == left.first_digest ||
+      (left.last_copy &&
+       left.last_copy->checksum == Reserve::checksum_of(left.last_copy->at, variable.memory)))
+    return {};
+  return arrays::refuse("variable '" + name +
+                        "' has changed since another handle had it, and this call would undo that; keep that "
+                        "handle, or end the protection before each new one");
 }
 
 Checked<void> Variables::add_late(RankStore& store, std::uint64_t step, const std::string& name,
                                   const Given& given) {
-  if (const auto known = take_up(store, name, given); known != false) return known.map([](bool) {});
   Variable variable{History{given}};
   variable.first_digest = digest_of(given.memory);
   variable.begun_at = last_step_;
   variable.is_early = left_.contains(name) && left_.at(name).is_early;
   variable.follows_another = ended_names_.contains(name);
+  ARRAYS_TRY(check_not_live(name, variable));
   ARRAYS_TRY(check_phase(name, variable));
   if (passed_over_.contains(name)) ARRAYS_TRY(drop(store, name));
   ARRAYS_TRY(put_back(store, step, {{name, variable}}));
@@ -219,16 +197,7 @@ Checked<void> Variables::move(const std::string& name, const Given& given) {
   }
   known.memory = given.memory;
   known.watch = std::make_shared<FreeWatch>(given.memory);
-  known.vector_watch.reset();
   return {};
-}
-
-void Variables::note_vector(const std::string& name, const void* vector) {
-  for (auto& [other, variable] : variables_) {
-    if (other == name) variable.vector = vector;
-    if (variable.vector == vector)
-      variable.vector_watch = other == name ? std::make_shared<VectorWatch>(vector) : nullptr;
-  }
 }
 
 void Variables::withdraw(const std::string& name) {
@@ -311,7 +280,7 @@ Checked<void> Variables::take(RankStore& store, std::uint64_t step) {
     if (!has(value->first)) ARRAYS_TRY(drop(store, value->first));
   }
   if (empty()) return {};
-  ARRAYS_TRY(check_none_moved());
+  ARRAYS_TRY(check_none_freed());
   ARRAYS_TRY(make_room(store, variables_));
   const auto edition = edition_.take(store, step);
   ARRAYS_TRY(edition);
@@ -351,7 +320,7 @@ void Variables::note_restore(std::uint64_t step, std::uint64_t program_digest) {
 }
 
 Checked<void> Variables::put_all_back(RankStore& store) {
-  ARRAYS_TRY(check_none_moved());
+  ARRAYS_TRY(check_none_freed());
   ARRAYS_TRY(store.reserve().check_rank_count());
   std::erase_if(first_values_, [&](const auto& first) { return store.value_of(first.first) != nullptr; });
   for (const auto& [name, first] : first_values_) {
@@ -360,7 +329,6 @@ Checked<void> Variables::put_all_back(RankStore& store) {
   }
   for (auto& [name, variable] : variables_) {
     if (early_names_.contains(name)) ARRAYS_TRY(check_taken_at(restored_step_, store, name));
-    if (variable.vector_watch && variable.vector_watch->has_lost_them()) variable.vector_watch.reset();
     if (variable.first_digest == 0) variable.first_digest = digest_of(variable.memory);
   }
   ARRAYS_TRY(put_back(store, restored_step_, variables_));

@@ -8,8 +8,8 @@
 #include <set>
 
 #include "client/reserve/edition.h"
+#include "client/reserve/freed_memory.h"
 #include "client/reserve/namesakes.h"
-#include "client/reserve/vector_watch.h"
 
 namespace fdsm {
 
@@ -28,7 +28,7 @@ class Variables {
   [[nodiscard]] std::uint64_t digest() const;
   /// Refuses a name that another handle protects.
   [[nodiscard]] arrays::Checked<void> check_own(const std::string& name, const Attachment& handle) const;
-  [[nodiscard]] arrays::Checked<void> check_none_moved() const;
+  [[nodiscard]] arrays::Checked<void> check_none_freed() const;
   /// For when the program has had a step in which to claim another build's values.
   [[nodiscard]] arrays::Checked<void> check_none_renamed() const;
 
@@ -38,8 +38,6 @@ class Variables {
   [[nodiscard]] arrays::Checked<void> add_late(RankStore& store, std::uint64_t step, const std::string& name,
                                                const Given& given);
   [[nodiscard]] arrays::Checked<void> move(const std::string& name, const Given& given);
-  /// Its memory is that of this std::vector.
-  void note_vector(const std::string& name, const void* vector);
   [[nodiscard]] Edition& edition() { return edition_; }
   /// Ends a protection while the block must not be touched.
   void withdraw(const std::string& name);
@@ -79,8 +77,6 @@ class Variables {
         : History(history), watch(std::make_shared<FreeWatch>(memory)) {}
 
     std::shared_ptr<FreeWatch> watch;
-    const void* vector = nullptr;
-    std::shared_ptr<VectorWatch> vector_watch;
   };
   using Named = std::map<std::string, Variable>;
   /// A value that the last checkpoint has as it was when its protection ended. The next protection of that
@@ -93,9 +89,8 @@ class Variables {
 
   [[nodiscard]] static arrays::Checked<void> make_room(RankStore& store, const Named& variables);
   [[nodiscard]] arrays::Checked<void> put_back(RankStore& store, std::uint64_t step, const Named& variables);
-  /// True if it is one that the program has gone on with since its handle was detached.
-  [[nodiscard]] arrays::Checked<bool> take_up(const RankStore& store, const std::string& name,
-                                              const Given& given);
+  /// Refuses to put a value over one that the program has gone on with since its handle was detached.
+  [[nodiscard]] arrays::Checked<void> check_not_live(const std::string& name, const Variable& variable) const;
   [[nodiscard]] arrays::Checked<void> check_phase(const std::string& name, const Variable& variable) const;
   [[nodiscard]] arrays::Checked<void> note_missing(const RankStore& store, const std::string& name,
                                                    std::size_t bytes);
