@@ -37,9 +37,9 @@ enum {
  * A process and the children that it forks while attached are a family. One that maps or locks has all its
  * handles on one node: an attach, map or lock that would break that is FDSM_INVALID. */
 int fdsm_attach(const char* socket, fdsm_t** out);
-/* Call it before fdsm_attach in a worker that was spawned. The worker is then of its parent's family, if the
- * parent is attached to the same node and no other. */
-void fdsm_serve_parent(void);
+/* Call it before fdsm_attach in a worker that was spawned, with the pid of its parent or an earlier forebear.
+ * The worker joins the nearest family up to there, if that is attached to the same node and no other. */
+void fdsm_serve_parent(int pid);
 /* Saves the family's stores, unmaps the block and frees the handle. */
 int fdsm_detach(fdsm_t* dsm);
 /* The same for a destructor. It prints a failure that may have lost something, and the process then exits

@@ -39,7 +39,7 @@ int fdsm_attach(const char* socket, fdsm_t** out) {
   return without_exceptions([&] { return attach(socket, out); });
 }
 
-void fdsm_serve_parent(void) { family::serve_parent(); }
+void fdsm_serve_parent(int pid) { family::serve_parent(pid); }
 
 int fdsm_detach(fdsm_t* dsm) {
   return with_attachment(dsm, [&](Attachment& self) {

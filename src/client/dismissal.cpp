@@ -73,6 +73,14 @@ void on_ending_signal(int signal, siginfo_t* info, void* /*context*/) {
 
 }  // namespace
 
+void note_signal(Farewell& farewell, int victim, int signal) {
+  if (!may_end(signal)) return;
+  const int before = errno;
+  victim > 0 ? note_victim(farewell, victim, signal)
+             : note_group(farewell, victim == 0 ? ::getpgrp() : -victim, signal);
+  errno = before;
+}
+
 void listen_for_dismissal() {
   struct sigaction own{};
   own.sa_sigaction = on_ending_signal;
@@ -87,16 +95,10 @@ void listen_for_dismissal() {
 extern "C" {
 
 int kill(pid_t victim, int signal) noexcept {
-  if (Farewell* const farewell = own_farewell(); farewell != nullptr && may_end(signal)) {
-    const int before = errno;
-    if (victim == ::getpid()) {
-      note_own_signal(signal);
-    } else if (victim > 0) {
-      note_victim(*farewell, victim, signal);
-    } else {
-      note_group(*farewell, victim == 0 ? ::getpgrp() : -victim, signal);
-    }
-    errno = before;
+  if (victim == ::getpid()) {
+    note_own_signal(signal);
+  } else if (Farewell* const farewell = own_farewell()) {
+    note_signal(*farewell, victim, signal);
   }
   return next_kill(victim, signal);
 }

@@ -4,6 +4,11 @@
 
 namespace fdsm {
 
+struct Farewell;
+
+/// For a signal that is about to be sent. `victim` is as for `kill`. Safe in a signal handler.
+void note_signal(Farewell& farewell, int victim, int signal);
+
 /// Handles the usual signals that would end this process, which they still do.
 void listen_for_dismissal();
 

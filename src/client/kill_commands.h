@@ -1,5 +1,6 @@
-// Notes the commands with which a rank ends its workers, such as `kill` and `pkill`. A victim learns only the
-// sender's pid. So the rank says which pids were given out while such a command ran.
+// Notes the commands with which a rank ends its workers, as it would a call of `kill`. Where a command names
+// no pids, as `pkill` does, the rank says which were given out while it ran, for victims to know their
+// sender.
 #pragma once
 
 namespace fdsm {

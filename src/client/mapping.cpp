@@ -121,7 +121,7 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
   link_.member().will_map();
   FDSM_TRY(region_.set_protection(PROT_READ | PROT_WRITE));
   latest = this;
-  emulated_atomics::share(link_.emulation());
+  emulated_atomics::share(link_);
   inheritance::bequeath(link_);
   return {};
 }

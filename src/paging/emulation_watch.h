@@ -1,7 +1,7 @@
-// Finds the emulated atomics whose page leaves the node between their load and their store.
+// Finds the emulated atomics whose bytes another node changes between their load and their store.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "channel/emulation.h"
 #include "channel/region.h"
@@ -11,14 +11,20 @@ namespace fdsm {
 
 class EmulationWatch {
  public:
+  /// With the bytes that each had, unless there are too many.
+  using Departures = boost::unordered_flat_map<PageId, std::unique_ptr<PageBytes>>;
+
   [[nodiscard]] Result<> create();
   /// It holds the Emulation.
   [[nodiscard]] int file() const { return file_.get(); }
 
-  /// Once no process can load from them. False if no section is open.
-  bool note_departures(std::span<const PageId> pages);
-  /// Whether it is a section's store to a page that has left since the section began, or that was imported.
-  [[nodiscard]] bool may_lose_update(const Fault& fault, bool was_imported);
+  /// While the pages are still in `block`. A section may yet begin and load from them.
+  [[nodiscard]] Departures before_departure(std::span<const PageId> pages, const Region& block);
+  /// Once no process can load from them.
+  void note(Departures departures);
+  [[nodiscard]] bool is_sections_store(const Fault& fault);
+  /// Whether it is such a store, to bytes that have changed while their page was away. It now has `bytes`.
+  [[nodiscard]] bool loses_update(const Fault& fault, const PageBytes& bytes);
 
  private:
   /// The thread that is in a section, or zero.
@@ -27,7 +33,7 @@ class EmulationWatch {
   Fd file_;
   Region region_;
   Emulation::Section section_;
-  boost::unordered_flat_set<PageId> departed_;
+  Departures departed_;
 };
 
 }  // namespace fdsm

@@ -17,6 +17,7 @@ def fill(socket):
 def visit(socket):
     with fdsm.attach(socket) as block:
         block.array("cells", 1)[0] += 1
+        os.spawnlp(os.P_WAIT, "true", "true")
 if __name__ == "__main__":
     with multiprocessing.get_context(method).Pool(1) as pool:
         block = fdsm.attach(here)
@@ -26,6 +27,15 @@ UNDONE = """
         block.checkpoint(0)
         pool.apply(fill, [here])
     subprocess.run([sys.executable, "-c", f"import fdsm; fdsm.attach({here!r}).restore()"], check=True)
+"""
+TOOL = """
+        block.checkpoint(0)
+        pool.apply(fill, [here])
+    tool = "import fdsm, multiprocessing as m; "
+    tool += f"m.Process(None, lambda: fdsm.attach({here!r}).restore()).start()"
+    subprocess.run([sys.executable, "-c", tool], check=True)
+"""
+SYNC = """
     try:
         block.sync()
     except fdsm.Fenced:
@@ -56,7 +66,10 @@ class Multiprocessing(UserTest):
                 self.assertEqual(run(sys.executable, program, method, *sockets), output)
 
     def test_a_sync_answers_for_a_worker_on_its_node(self):
-        self.expect(UNDONE, "fenced\n")
+        self.expect(UNDONE + SYNC, "fenced\n")
+
+    def test_another_programs_worker_is_a_stranger(self):
+        self.expect(TOOL + SYNC, "fenced\n")
 
     def test_a_worker_may_go_to_other_nodes(self):
         self.expect(TRAVELS, "5\n")
@@ -78,5 +91,7 @@ class Multiprocessing(UserTest):
             self.assertRaises(ValueError, copy.__iadd__, 1)
         self.assertRaisesRegex(fdsm.Invalid, "send indices", np.add.at, copy, [0], 1)
         self.assertEqual((type(copy * 2), type(copy.sum())), (np.ndarray, np.float64))
+        self.assertEqual((copy * np.matrix([[1], [1]])).tolist(), [[6]])
+        self.assertFalse(sent(copy).flags.writeable)
         for own in copy.copy(), sent(field.copy()):
             own[0] = 1

@@ -94,6 +94,22 @@ int main(int count, char** words) {
 }
 """
 
+PAUSED = r"""
+#include <sys/wait.h>
+void GOMP_atomic_start(void), GOMP_atomic_end(void);
+int main(void) {
+  fdsm_t* dsm;
+  void* block;
+  CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_map(dsm, &block));
+  const int child = fork();
+  if (child == 0) GOMP_atomic_start(), raise(SIGSTOP);
+  waitpid(child, NULL, WUNTRACED);
+  alarm(30);
+  GOMP_atomic_start(), GOMP_atomic_end();
+  kill(child, SIGKILL);
+}
+"""
+
 OBJECT = r"""
 int main(int count, char** words) {
   fdsm_t* dsm;
@@ -129,8 +145,11 @@ class BlockObjects(UserTest):
         self.assertIn("sum 2", self.job(WIDE_ATOMIC, 0))
 
     def test_one_that_another_node_overtakes_ends_its_process(self):
-        self.assertIn("sum 1", self.job(WIDE_ATOMIC, 1 << 20, ranks=2))
+        self.assertIn("sum 1", self.job(WIDE_ATOMIC, 2, ranks=2))
         self.assertRaisesRegex(AssertionError, "the compiler emulates", self.job, WIDE_ATOMIC, 0, ranks=2)
+
+    def test_a_process_that_is_paused_in_one_holds_up_none_that_only_loads(self):
+        self.job(PAUSED)
 
     def test_libatomic_takes_no_lock_for_an_object_in_the_block(self):
         self.job(OBJECT)

@@ -147,16 +147,18 @@ class Workers(Wrapped):
 
     def test_a_parent_may_end_them_with_a_command(self):
         strike = "import subprocess as s\n"
-        strike += "spawn = lambda c: os.waitid(os.P_PID, os.posix_spawnp('kill', c.split(), {}), "
+        strike += "spawn = lambda c: os.waitid(os.P_PID, os.posix_spawnp(c.split()[0], c.split(), {}), "
         strike += "os.WEXITED | os.WNOWAIT)\n"
-        strike += "for run in os.system, spawn, lambda c: s.run(c.split()), lambda c: s.run(c, shell=True):\n"
-        strike += "  for command in 'kill', '/bin/kill':\n"
+        strike += "shell = lambda c: s.run(c.replace('pkill -s', 'kill'), shell=True)\n"
+        strike += "for run in os.system, spawn, lambda c: s.run(c.split()), shell:\n"
+        strike += "  for command in 'kill', '/bin/kill -9', 'pkill -s':\n"
         strike += f"    exec({STOPPED!r}); run('%s %d' % (command, child)); {GOES_ON}"
         self.assert_ends(self.job('exec "$@"', strike, ranks=1), 0, "0 restarts")
 
     def test_that_excuses_no_other_senders_signal(self):
         strike = f"signal.signal(2, signal.SIG_IGN)\n{STOPPED}\n"
-        strike += "os.kill(child, 2); os.system('kill -0 %d' % child)\n"
+        strike += "os.kill(child, 2); import subprocess as s\n"
+        strike += "s.Popen('while kill -0 %d; do sleep 0.1; done' % child, shell=True)\n"
         strike += "stranger = 'import os; os.kill(%d, 15)' % child\n"
         strike += f"os.spawnl(os.P_WAIT, sys.executable, sys.executable, '-c', stranger); {GOES_ON}"
         self.assert_restarts(self.job('exec "$@"', strike, ranks=1), 1)

@@ -56,7 +56,7 @@ _ENTRY = POINTER(ArrayEntry)
 _BOX: list[type] = [c_void_p, c_char_p, c_int, c_int, POINTER(c_int64), POINTER(c_int64), c_void_p]
 _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
     "attach": (c_int, [c_char_p, POINTER(c_void_p)]),
-    "serve_parent": (None, []),
+    "serve_parent": (None, [c_int]),
     "drop": (None, [c_void_p]),
     "detach": (c_int, [c_void_p]),
     "size": (c_uint64, [c_void_p]),

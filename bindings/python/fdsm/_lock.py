@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import os
 import threading
-import traceback
 import weakref
 from collections.abc import Callable
 from functools import partial
@@ -40,19 +39,9 @@ def _noting_with(exit_method: _Method) -> _Method:
 def _is_no_failure(error: BaseException | None) -> bool:
     """Leaving a loop over a generator, or the section's own sys.exit(0), is like a `return`."""
     if isinstance(error, SystemExit) and error.code in (None, 0):
-        return not _came_from_handler(error)
+        # A deeper frame may be a signal handler's, which cuts in at any line.
+        return error.__traceback__ is not None and error.__traceback__.tb_next is None
     return isinstance(error, GeneratorExit)
-
-
-def _came_from_handler(error: BaseException) -> bool:
-    """A signal handler cuts in at any line. It is given the frame that it has interrupted."""
-    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
-    for caller, frame in zip(frames, frames[1:]):
-        for value in frame.f_locals.values():
-            given = value if type(value) is tuple else (value,)
-            if any(one is caller for one in given):
-                return True
-    return False
 
 
 class Lock:

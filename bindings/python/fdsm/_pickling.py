@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import operator
 from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
@@ -27,6 +28,16 @@ class CopyOfView(np.ndarray):  # type: ignore[type-arg]
         return getattr(ufunc, method)(*_plain(inputs), **kwargs)
 
 
+def _as_plain(name: str) -> Any:
+    operate = divmod if name == "divmod" else getattr(operator, f"__{name}__")
+    return lambda left, right: operate(_plain(left), right)
+
+
+# Python lets a matrix or a masked array on the right go first only if its class derives from the left one's.
+for _name in "add sub mul matmul truediv floordiv mod divmod pow and or xor lt le eq ne ge gt".split():
+    setattr(CopyOfView, f"__{_name}__", _as_plain(_name))
+
+
 def _plain(value: Any) -> Any:
     if isinstance(value, tuple):
         return tuple(map(_plain, value))
@@ -50,7 +61,9 @@ def guard_copies() -> None:
     earlier = getattr(ForkingPickler, "reducer_override", lambda *_: NotImplemented)
 
     def reduce(pickler: ForkingPickler, value: object) -> Any:
-        if isinstance(value, np.ndarray) and value.flags.writeable and lies_in_block(value):
+        if isinstance(value, np.ndarray) and (
+            lies_in_block(value) if value.flags.writeable else isinstance(value, CopyOfView)
+        ):
             return _read_only, (value.copy(order="K"),)
         return earlier(pickler, value)
 

@@ -8,7 +8,7 @@
 
 **Fix.** `fdsm_abandon` unlocks as a death does, and both use it when an exception leaves the section. The node marks the lock as the call arrives, so a later plain unlock tells the next holder too.
 
-**What a tester of the fix found.** Leaving a loop over a generator, and `sys.exit(0)`, counted as deaths. They now unlock plainly. An exit from a signal handler still tells the next holder, since it cuts in at any line. A handler is known by being given the frame that it has interrupted.
+**What a tester of the fix found.** Leaving a loop over a generator, and `sys.exit(0)`, counted as deaths. They now unlock plainly. An exit from a signal handler still tells the next holder, since it cuts in at any line. Knowing a handler by its arguments failed for one that deletes them, so only an exit in the `with`'s own frame is excused.
 
 **Test.** `bindings.failures`.
 

@@ -10,7 +10,9 @@ Status: narrowed.
 
 **Fix.** libatomic's calls name their object, so one in the block is refused. The other two get no address, and GCC also uses them to end reductions of private variables.
 They now take a lock that the node's processes share, and name their thread there. The node notes the pages that leave it during a section.
-If that thread faults to store to one, or to an imported page, the node ends the process before the store.
+If that thread faults to store to one, or to an imported page, the node compares the bytes at that address with those that the page had. If they differ, it ends the process before the store.
+
+**What a tester of the first fix found.** That did not compare. It killed ranks that reduced into their own rows of one page, and any that updated an imported page. A paused holder also stopped programs that never stored. Those now go on without their turn, and are ended if their first store comes just then.
 
 | other ways | against |
 | --- | --- |
@@ -23,4 +25,4 @@ Ending the process for any page that leaves and returns during a section would e
 
 **Test.** `client_block_objects`, with `emulated-atomics` for the rest.
 
-**Cost.** A node's processes take turns at all such atomics. One is also ended if another node writes other bytes of the page just then. The node loads one shared word at each discard and write fault, and hands its programs one more file.
+**Cost.** A node's processes take turns at all such atomics. One may also be ended if another node changes a neighbour within 16 bytes. Once there has been a section, the node copies each page that it discards. The node loads one shared word at each discard and write fault, and hands its programs one more file.

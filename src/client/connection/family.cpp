@@ -3,6 +3,7 @@
 #include <linux/futex.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <boost/container_hash/hash.hpp>
 #include <climits>
@@ -60,7 +61,8 @@ constinit FileMark file;
 constinit std::atomic<Time> answered;      ///< The latest stores that this process has had an answer for.
 constinit std::atomic<unsigned> links{0};  ///< Its parent's count too, in a child of fork.
 
-constinit std::atomic<pid_t> worker{0};            ///< This process, if it serves its parent.
+constinit std::atomic<pid_t> worker{0};  ///< This process, if it serves its parent.
+constinit std::atomic<pid_t> master{0};
 constinit std::atomic<bool> between_tasks{false};  ///< That worker has detached its last handle.
 
 constinit stake::Holder holder;  ///< This process, while it has a record.
@@ -92,7 +94,7 @@ void leave() {
   record = nullptr;
 }
 
-/// It answers for those children, so it stays in their family.
+/// It answers for those children, so it stays in their family while it has any.
 constinit std::atomic<bool> has_forked{false};
 [[maybe_unused]] const int sees_forks = ::pthread_atfork(
     [] {
@@ -144,7 +146,7 @@ void end_visit() {
 }
 
 bool visit_parent(std::uint64_t node_start) {
-  if (worker != ::getpid() || !adopt(parents_file())) return false;
+  if (worker != ::getpid() || !adopt(parents_file(master))) return false;
   if (!is_attached_only_to(*record, node_start)) return end_visit(), false;
   // Earlier losses are the parent's to hear of.
   raise_to(answered, record.load()->ledger.lost);
@@ -313,6 +315,8 @@ void Member::will_map() const {
 
 void Member::detached() const {
   link_.channel().detached = true;
+  if (siginfo_t child{}; has_forked && ::waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) != 0)
+    has_forked = false;
   between_tasks = worker == ::getpid() && links == 1 && !has_forked;
   raise_to(record.load()->ledger.settled, stored_before_);
   const auto ties = [this](Entry& other) { return &other != entry_ && other.counts() && other.tied; };
@@ -342,7 +346,10 @@ void before_exec() {
     stake::carry(family->name);
 }
 
-void serve_parent() { worker = ::getpid(); }
+void serve_parent(int eldest) {
+  master = eldest;
+  worker = ::getpid();
+}
 
 void settle(Channel& channel, Time stored) {
   if (stored == Time{}) return;

@@ -65,8 +65,8 @@ class Member {
 
 /// Safe in a signal handler, and in a child of vfork.
 void before_exec();
-/// Makes this process such a worker.
-void serve_parent();
+/// Makes this process such a worker, of a forebear up to `eldest`.
+void serve_parent(int eldest);
 /// A call on that channel has confirmed the stores of that name, or told of their loss.
 void settle(Channel& channel, Time stored);
 /// That of the node where the family maps or locks.

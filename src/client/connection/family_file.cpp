@@ -50,13 +50,13 @@ int kept_by_exec() {
   return -1;
 }
 
-Fd parents_file() {
+Fd parents_file(pid_t eldest) {
   for (pid_t forebear = ::getppid(); forebear != 0;) {
     const fs::path process = "/proc/" + std::to_string(forebear);
     for (const fs::path& path : files_of(process)) {
       if (Fd file{::open(path.c_str(), O_RDWR | O_CLOEXEC)}; is_marked(file.get(), forebear)) return file;
     }
-    if (std::error_code unseen; !fs::equivalent(process / "exe", "/proc/self/exe", unseen)) break;
+    if (forebear == eldest) break;
     forebear = parent_of(process);
   }
   return {};

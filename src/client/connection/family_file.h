@@ -12,8 +12,7 @@ inline constexpr const char* file_name = "fdsm-family";
 void mark_as_member(int file);
 /// A descriptor of the file that this process has marked, or a negative number.
 [[nodiscard]] int kept_by_exec();
-/// The file that the parent has marked. It looks past forebears that run this process's program and have
-/// none, as a fork server does.
-[[nodiscard]] Fd parents_file();
+/// The file that the nearest forebear has marked, up to `eldest`.
+[[nodiscard]] Fd parents_file(pid_t eldest);
 
 }  // namespace fdsm::family

@@ -3,12 +3,12 @@
 
 #include <cstddef>
 
-#include "channel/emulation.h"
+#include "client/connection/node_link.h"
 
 namespace fdsm::emulated_atomics {
 
 /// For as long as the block is mapped.
-void share(Emulation& with_node);
+void share(const NodeLink& link);
 /// Waits for the sections that are under way.
 void stop_sharing();
 
