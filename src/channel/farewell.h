@@ -7,7 +7,6 @@
 #include <cstdint>
 #include <optional>
 
-#include "core/types.h"
 #include "system/exit.h"
 
 namespace fdsm {
@@ -33,14 +32,10 @@ struct Farewell {
   std::atomic<std::uint32_t> handles;
   std::atomic<bool> exited;
   std::atomic<int> status;
-  std::atomic<bool> left;        ///< On purpose but with no status, as by `exec`.
-  std::atomic<bool> dismissed;   ///< It has seen that the signal which ends it came from its own rank.
-  std::atomic<int> last_signal;  ///< It has raised that with the default action, perhaps to pass it on.
-  struct Sender {
-    std::atomic<int> pid;  ///< Zero if it is not known.
-    std::atomic<Time> time;
-  };
-  Sender sender;  ///< Of that signal, if that is another process.
+  std::atomic<bool> left;           ///< On purpose but with no status, as by `exec`.
+  std::atomic<bool> dismissed;      ///< It has seen that the signal which ends it came from its own rank.
+  std::atomic<int> last_signal;     ///< It has raised that with the default action, perhaps to pass it on.
+  std::atomic<bool> was_signalled;  ///< That signal is known to be another process's.
   struct Victim {
     int pid;  ///< Negated for a group.
     std::int16_t signal;
@@ -51,22 +46,6 @@ struct Farewell {
   std::array<std::atomic<Victim>, 256> victims;
   static_assert(std::atomic<Victim>::is_always_lock_free);
   std::atomic<std::uint32_t> victim_count;
-
-  /// A run of `kill` or the like, which has mostly gone before its victim can look at it.
-  struct Command {
-    int first_pid;
-    int last_pid;  ///< The largest int while it may start more.
-    Time until;
-
-    [[nodiscard]] bool includes(const Sender& sender) const {
-      // Pids wrap around.
-      const auto place = [this](int pid) { return static_cast<unsigned>(pid - first_pid); };
-      return sender.pid != 0 && sender.time.load() < until && place(sender.pid) <= place(last_pid);
-    }
-  };
-  /// The last that it has started.
-  std::array<Command, 256> commands;
-  std::atomic<std::uint32_t> command_count;
 
   [[nodiscard]] static bool serves_parent(Role role) { return role == Role::worker || role == Role::child; }
   void note_victim(Victim victim) { victims[victim_count++ % victims.size()] = victim; }

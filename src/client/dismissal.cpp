@@ -48,6 +48,14 @@ void note_group(Farewell& farewell, pid_t group, int signal) {
   });
 }
 
+void note_signal(Farewell& farewell, int victim, int signal) {
+  if (!may_end(signal)) return;
+  const int before = errno;
+  victim > 0 ? note_victim(farewell, victim, signal)
+             : note_group(farewell, victim == 0 ? ::getpgrp() : -victim, signal);
+  errno = before;
+}
+
 /// An older kernel would not tell the node that this process has died of a signal that it has passed on.
 void note_own_signal(int signal) {
   Farewell* const farewell = own_farewell();
@@ -64,22 +72,13 @@ void on_ending_signal(int signal, siginfo_t* info, void* /*context*/) {
   const pid_t sender = info->si_code == SI_USER ? info->si_pid : 0;
   if (farewell != nullptr && info->si_pid != ::getpid()) {
     farewell->dismissed = sender != 0 && (sender == ::getppid() || ::getpgid(sender) == ::getpgrp());
-    farewell->sender.pid = sender;
-    farewell->sender.time = boot_time();
+    farewell->was_signalled = true;
   }
   std::ignore = std::signal(signal, SIG_DFL);
   std::ignore = std::raise(signal);
 }
 
 }  // namespace
-
-void note_signal(Farewell& farewell, int victim, int signal) {
-  if (!may_end(signal)) return;
-  const int before = errno;
-  victim > 0 ? note_victim(farewell, victim, signal)
-             : note_group(farewell, victim == 0 ? ::getpgrp() : -victim, signal);
-  errno = before;
-}
 
 void listen_for_dismissal() {
   struct sigaction own{};

@@ -1,6 +1,5 @@
 #include "client/farewell.h"
 
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -18,7 +17,6 @@ namespace {
 constinit std::atomic<Farewell*> own{nullptr};
 /// A child has its parent's `own`, but not the memory. One of vfork has both.
 constinit std::atomic<int> owner{0};
-constinit std::atomic<unsigned> owners_depth{0};
 
 // Under exclusively().
 /// Never freed, and always within reach, or LeakSanitizer would make the program fail.
@@ -71,7 +69,6 @@ void take_up(Farewell& farewell, Farewell::Role role, const job::Ticket& ticket)
   farewell.rank = ticket.rank;
   farewell.role = role;
   own = &farewell;
-  owners_depth = fork_depth();
   owner = ::getpid();
 }
 
@@ -90,13 +87,6 @@ void take_up(Farewell& farewell, Farewell::Role role, const job::Ticket& ticket)
 }  // namespace
 
 Farewell* own_farewell() { return owner == ::getpid() ? own.load() : nullptr; }
-
-Farewell* farewell_in_reach() {
-  // A child of a raw fork has the same depth, but not the memory.
-  const bool shares_memory = own != nullptr && owner == ::getppid() && owners_depth == fork_depth() &&
-                             ::msync(at<void>(word(own.load()) / page_size * page_size), 1, MS_ASYNC) == 0;
-  return shares_memory ? own.load() : own_farewell();
-}
 
 void forbid_success() {
   step_in_front_of_exits();

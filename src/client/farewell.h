@@ -9,9 +9,6 @@ namespace fdsm {
 /// Null in a process that is no part of a rank. Safe in signal handlers.
 [[nodiscard]] Farewell* own_farewell();
 
-/// The same, or in a child of vfork its parent's.
-[[nodiscard]] Farewell* farewell_in_reach();
-
 /// From now on, this process exits with 1 where it would with 0.
 void forbid_success();
 

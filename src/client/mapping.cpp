@@ -9,7 +9,6 @@
 #include "client/connection/caller.h"
 #include "client/guard/straggler.h"
 #include "client/inheritance.h"
-#include "client/interpose/emulated_atomics.h"
 #include "client/interpose/interposed.h"
 #include "client/mapped_range.h"
 #include "client/nameplate.h"
@@ -121,7 +120,6 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
   link_.member().will_map();
   FDSM_TRY(region_.set_protection(PROT_READ | PROT_WRITE));
   latest = this;
-  emulated_atomics::share(link_);
   inheritance::bequeath(link_);
   return {};
 }
@@ -133,7 +131,6 @@ void Mapping::protect() const {
 
 Mapping::~Mapping() {
   if (base() == nullptr) return;
-  emulated_atomics::stop_sharing();
   mapped_bytes = 0;
   Caller::note_change();  // A checkpoint that is repeated must take in its stores.
   (void)region_.set_protection(PROT_NONE);

@@ -18,7 +18,6 @@ struct Fault {
   Access access = Access::read;
   bool was_mapped = false;  ///< The process had the page, write-protected.
   int thread = 0;
-  std::uint16_t offset = 0;  ///< In the page.
 };
 
 /// What a userfaultfd has to say besides faults.

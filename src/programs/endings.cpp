@@ -152,15 +152,6 @@ std::optional<BadEnd> Endings::judge(const Watched& dead) const {
   return bad_end_of(dead.process.pid(), *dead.farewell, dead.process.exit(), answers);
 }
 
-bool Endings::was_ended_by_command(const Watched& dead) const {
-  const auto sent = [&](const Farewell::Command& command) { return command.includes(dead.farewell->sender); };
-  return std::ranges::any_of(ranks_.at(dead.rank).commands, sent) ||
-         std::ranges::any_of(watched_, [&](const auto& entry) {
-           return entry.second.rank == dead.rank &&
-                  std::ranges::any_of(entry.second.farewell->commands, sent);
-         });
-}
-
 bool Endings::was_dismissed(const Watched& dead) const {
   const Farewell& farewell = *dead.farewell;
   const auto was_sent = [&](int signal) { return signal > 0 && signal < NSIG && dead.was_sent[signal]; };
@@ -168,13 +159,12 @@ bool Endings::was_dismissed(const Watched& dead) const {
   if (!end && farewell.exited) end = Exit{.code = farewell.status};
   if (!end && farewell.last_signal != 0) end = Exit{.signal = farewell.last_signal};
   if (farewell.dismissed || (end && was_sent(end->signal))) return true;
-  if (farewell.sender.pid != 0 && was_ended_by_command(dead)) return true;
   if (!dead.dismissed) return false;
   if (dead.was_sent[SIGKILL] || dead.outlasts_work || ranks_.at(dead.rank).has_exited) return true;
   // A signal that it has outlived excuses neither a failure nor another's signal.
   if (!end) return dead.was_reached;
   if (end->signal == 0) return end->code == 0 || was_sent(end->code - 128);
-  return end->signal == farewell.last_signal && farewell.sender.time.load() == Time{} && !is_struck(*end);
+  return end->signal == farewell.last_signal && !farewell.was_signalled && !is_struck(*end);
 }
 
 void Endings::on_death(ProcessId id) {
@@ -184,8 +174,6 @@ void Endings::on_death(ProcessId id) {
   Rank& rank = ranks_.at(number);
   note_dismissals(number);
   dead.dismissed = was_dismissed(dead);
-  std::ranges::copy(dead.farewell->commands, std::back_inserter(rank.commands));
-  std::erase_if(rank.commands, [now = boot_time()](const Farewell::Command& one) { return one.until < now; });
   const bool left_behind =
       Farewell::serves_parent(role) && (rank.has_exited || (dead.had_principal && !has_principal(number)));
   std::optional<BadEnd>& first = left_behind ? rank.left_behind : dead.has_worked ? rank.bad_end : rank.doubt;

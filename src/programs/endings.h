@@ -58,7 +58,6 @@ class Endings {
     std::optional<BadEnd> doubt{};
     /// Of a worker that had outlived the rank's programs. It counts if another attaches.
     std::optional<BadEnd> left_behind{};
-    std::vector<Farewell::Command> commands{};  ///< Of its processes that have gone.
   };
 
   /// Null for a process that is not watched, or whose pid this node cannot see.
@@ -66,7 +65,6 @@ class Endings {
   void forget(ProcessId id);
   /// Also before a process is watched, since it may have the pid of an earlier victim.
   void note_dismissals(std::uint32_t rank);
-  [[nodiscard]] bool was_ended_by_command(const Watched& dead) const;
   [[nodiscard]] bool was_dismissed(const Watched& dead) const;
   void on_death(ProcessId id);
   [[nodiscard]] bool has_principal(std::uint32_t rank) const;

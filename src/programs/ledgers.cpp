@@ -15,7 +15,6 @@ std::shared_ptr<LedgerFile> Ledgers::open(Fd file) {
 }
 
 void Ledgers::note_store(const Program& program) {
-  program.channel().has_stored = true;
   const stake::Holder holder = program.channel().holder;
   if (program.ledger) program.ledger->ledger().of(holder.pid).active = true;
   stake::put(program.process.pid(), holder, program.channel().family_name);

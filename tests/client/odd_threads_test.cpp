@@ -134,6 +134,15 @@ void start_handler_in_a_wait_by_number() {
   ::syscall(SYS_rt_sigsuspend, &others, 8);
 }
 
+void start_taking_every_signal() {
+  sigset_t mask{};
+  std::memset(&mask, 0xff, sizeof mask);
+  board->seen = *first_word;
+  for (const timespec nap{.tv_nsec = 20'000'000}; board->acknowledged == 0;)
+    ::sigtimedwait(&mask, nullptr, &nap);
+  load_for_ever();
+}
+
 void start_deaf() {
   REQUIRE(bare_syscall(SYS_rt_sigprocmask, SIG_BLOCK, &all_signals, nullptr, 8) == 0);
   load_for_ever();
@@ -289,6 +298,12 @@ INSTANTIATE_TEST_SUITE_P(Threads, OddThreads,
 
 TEST(Threads, OneThatNoCallAnnouncedIsFoundWhenTheNodeStalls) {
   OddThread thread{start_hidden};
+  thread.rewrite(false);
+  EXPECT_TRUE(thread.reader().running()) << thread.reader().errors();
+}
+
+TEST(Threads, OneThatWaitsForEverySignalIsParkedWhenTheNodeStalls) {
+  OddThread thread{start_taking_every_signal};
   thread.rewrite(false);
   EXPECT_TRUE(thread.reader().running()) << thread.reader().errors();
 }

@@ -1,7 +1,5 @@
 """Barriers, conditions and OpenMP's locks and atomics, in the block."""
 
-import contextlib
-
 from c_program import c_program
 from known_issue import known_issue
 from user import FDSM, UserTest, run
@@ -73,40 +71,21 @@ int main(void) {
 }
 """
 
-# This is what GCC makes of an atomic on a complex number. Rank 0 waits in the middle, for rank 1 to get past.
+# This is what GCC makes of an atomic on a complex number, with a wait that shows whether both ranks get in.
 WIDE_ATOMIC = r"""
-#include <sys/wait.h>
-void GOMP_atomic_start(void), GOMP_atomic_end(void);
-static void await(const char* file, int naps) { while (naps-- > 0 && unlink(file) != 0) usleep(10000); }
-int main(int count, char** words) {
-  fdsm_t* dsm;
-  volatile long* sum;
-  CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_map(dsm, (void**)&sum) && !fdsm_barrier(dsm));
-  const int alone = fdsm_ranks(dsm) == 1, second = alone ? fork() == 0 : fdsm_rank(dsm);
-  if (second) await("inside", 9000), sum += atoi(words[1]);
-  GOMP_atomic_start();
-  const long before = *sum;
-  if (!second) fclose(fopen("inside", "w")), await("past", alone ? 50 : 9000);
-  *sum = before + 1;
-  GOMP_atomic_end();
-  if (second) fclose(fopen("past", "w"));
-  else wait(NULL), printf("sum %ld\n", *sum);
-}
-"""
-
-PAUSED = r"""
-#include <sys/wait.h>
 void GOMP_atomic_start(void), GOMP_atomic_end(void);
 int main(void) {
   fdsm_t* dsm;
-  void* block;
-  CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_map(dsm, &block));
-  const int child = fork();
-  if (child == 0) GOMP_atomic_start(), raise(SIGSTOP);
-  waitpid(child, NULL, WUNTRACED);
-  alarm(30);
-  GOMP_atomic_start(), GOMP_atomic_end();
-  kill(child, SIGKILL);
+  volatile long* words;
+  CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_map(dsm, (void**)&words) && !fdsm_barrier(dsm));
+  GOMP_atomic_start();
+  const long before = words[2];
+  words[fdsm_rank(dsm)] = 1;
+  for (int naps = 0; naps < 3000 && !words[!fdsm_rank(dsm)]; ++naps) usleep(10000);
+  words[2] = before + 1;
+  GOMP_atomic_end();
+  CHECK(!fdsm_barrier(dsm));
+  printf("sum %ld\n", words[2]);
 }
 """
 
@@ -141,28 +120,11 @@ class BlockObjects(UserTest):
     def test_a_nestable_lock_belongs_to_a_task(self):
         self.job(TASKS)
 
-    def test_an_emulated_atomic_excludes_the_other_processes_of_its_node(self):
-        self.assertIn("sum 2", self.job(WIDE_ATOMIC, 0))
-
-    def test_one_that_another_node_overtakes_ends_its_process(self):
-        self.assertIn("sum 1", self.job(WIDE_ATOMIC, 2, ranks=2))
-        self.assertRaisesRegex(AssertionError, "the compiler emulates", self.job, WIDE_ATOMIC, 0, ranks=2)
-
-    def test_a_process_that_is_paused_in_one_holds_up_none_that_only_loads(self):
-        self.job(PAUSED)
-
     def test_libatomic_takes_no_lock_for_an_object_in_the_block(self):
         self.job(OBJECT)
         self.assertRaisesRegex(AssertionError, "16 aligned bytes", self.job, OBJECT, "large")
 
-    def test_also_if_the_page_is_writable_again_before_an_emulated_atomic_goes_on(self):
-        helper = "static void* beside(void* sum) { ((long*)sum)[8] = 1; return sum; }\n"
-        starts = "pthread_t other; pthread_create(&other, 0, beside, (void*)sum); pthread_join(other, 0);"
-        source = helper + WIDE_ATOMIC.replace("*sum = before", starts + "*sum = before")
-        outputs = ""
-        # A save may protect the page just then.
-        for _ in range(10):
-            with contextlib.suppress(AssertionError):
-                outputs = outputs or self.job(source, 0, ranks=2)
+    def test_an_emulated_atomic_excludes_other_ranks(self):
+        output = self.job(WIDE_ATOMIC, ranks=2)
         with known_issue("emulated-atomics"):
-            self.assertNotIn("sum 1", outputs)
+            self.assertIn("sum 2", output)

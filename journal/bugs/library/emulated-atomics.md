@@ -1,6 +1,6 @@
 # Atomics that the compiler emulates lost updates between ranks
 
-Status: narrowed.
+Status: open for OpenMP, refused for libatomic.
 
 **Found by** an independent tester of the library.
 
@@ -9,10 +9,13 @@ Status: narrowed.
 **Cause.** GCC puts such an update between `GOMP_atomic_start` and `GOMP_atomic_end`, which lock only their own process. So does libatomic for large objects.
 
 **Fix.** libatomic's calls name their object, so one in the block is refused. The other two get no address, and GCC also uses them to end reductions of private variables.
-They now take a lock that the node's processes share, and name their thread there. The node notes the pages that leave it during a section.
-If that thread faults to store to one, or to an imported page, the node compares the bytes at that address with those that the page had. If they differ, it ends the process before the store.
 
-**What a tester of the first fix found.** That did not compare. It killed ranks that reduced into their own rows of one page, and any that updated an imported page. A paused holder also stopped programs that never stored. Those now go on without their turn, and are ended if their first store comes just then.
+**Built, and taken out.** Those two took a lock that the node's processes shared, and named their thread there. The node noted the pages that left it during a section, and ended the process if that thread then faulted to store to one.
+
+| version | result |
+| --- | --- |
+| By page | It refused the first case in every run. But it killed sound ranks that reduced into their own rows of one page, and any that updated an imported page. A program that was paused in a private reduction stopped the others of its node |
+| By comparing the bytes at the fault's address, and passing a paused holder if the process had never stored | It passed those three cases, but cannot be exact. The kernel does not tell a store's width, so a neighbour within 16 bytes can still end a sound program. A paused holder still stops every process that has stored. A page that returns before the thread runs on causes no fault, and the update is lost as before |
 
 | other ways | against |
 | --- | --- |
@@ -20,9 +23,6 @@ If that thread faults to store to one, or to an imported page, the node compares
 | Refuse them while the block is mapped, or at any fault in a section | Ends sound programs, such as ranks that add into their own tiles |
 | Shut the thread out by a protection key | Signal handlers start with all keys shut, and it needs a handler for SIGSEGV |
 
-**Still open.** The node sees only faults. It misses a page that leaves and is made writable again, for another thread or by a guess, before the section's thread runs on. An emulated read can be torn.
-Ending the process for any page that leaves and returns during a section would end those whose section is in private memory. A static runtime, and Intel's `__kmpc_atomic_*`, are not seen.
+**Test.** `client_block_objects`, with `emulated-atomics` for OpenMP.
 
-**Test.** `client_block_objects`, with `emulated-atomics` for the rest.
-
-**Cost.** A node's processes take turns at all such atomics. One may also be ended if another node changes a neighbour within 16 bytes. Once there has been a section, the node copies each page that it discards. The node loads one shared word at each discard and write fault, and hands its programs one more file.
+**Cost.** A large atomic object in the block is refused even if only one process uses it.

@@ -10,6 +10,6 @@
 
 The same masks could still be set through `syscall()`, which now leaves it out too. A `sigtimedwait` for every signal was tried, and does no harm: a spare timer parks that thread.
 
-**Test.** `Threads/OddThreads.*/handler_mask*` and `wait_mask*`.
+**Test.** `Threads/OddThreads.*/handler_mask*` and `wait_mask*`, and `Threads.OneThatWaitsForEverySignal*`.
 
 **Cost.** None to speak of.

@@ -1,17 +1,22 @@
 # A worker that its parent ended with a command counted as killed
 
+Status: open.
+
 **Found by** an independent tester of [the new verdicts](../launching/workers-end-unseen.md). Release 0.3.0 did not have it.
 
 **How it showed.** A rank ended its idle worker with `system("kill ...")` or `pkill`, and the job restarted each time.
 
 **Cause.** The victim learns the sender's pid, but the command has mostly gone before it can look.
 
-**Fix.** A rank that runs `kill` notes the victims in its arguments. For `pkill` or `killall` it notes the command's pid. For a line of shell it notes the pids that were given out while that ran. The victim notes a sender that has gone, and the node compares the two.
+**Built, and taken out.** The library stood in front of `system`, `exec`, `posix_spawn` and `waitpid`, and read the commands.
 
-At first any line with the word `kill` claimed its pids. A tester then had a watchdog's `while kill -0` excuse an operator's signal. Only lines that do nothing else count now.
+| version | result |
+| --- | --- |
+| A line with the word `kill` claimed the pids that were given out while it ran | A watchdog's `while kill -0` excused an operator's signal, and a half step ended with status 0 |
+| Only lines that do nothing else, with the victims taken from the arguments | It passed those cases. But it needs a parser of shell lines, misses scripts and `popen`, and still excuses an outsider during a `pkill` |
 
-Excusing every sender that has gone would excuse an operator's `pkill`. Only root can follow forks.
+A needless restart is better than a hidden kill. Excusing every sender that has gone would excuse an operator's `pkill`, and only root can follow forks.
 
-**Test.** `launch.workers` and `launch.workers_old_kernel`.
+**Test.** `kill-command-fails-job`, in `launch.workers`.
 
-**Cost.** An outsider's command passes for the rank's if it starts during a `pkill` in a line of shell, or within 5 s if nobody waits for that. The library stands in front of `system` and `waitpid`.
+**Cost.** None.

@@ -155,9 +155,6 @@ Result<> NodeLink::map_files(std::span<Fd> files) {
   FDSM_TRY(table);
   auto channel = Region::map(files[Welcome::channel].get(), sizeof(Channel), PROT_READ | PROT_WRITE);
   FDSM_TRY(channel);
-  auto emulation = Region::map(files[Welcome::emulation].get(), page_size, PROT_READ | PROT_WRITE);
-  FDSM_TRY(emulation);
-  emulation_ = std::move(*emulation);
   table_region_ = std::move(*table);
   *channel_ = std::move(*channel);
   table_ = Holdings{table_region_.data()};

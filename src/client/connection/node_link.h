@@ -5,7 +5,6 @@
 #include <mutex>
 #include <thread>
 
-#include "channel/emulation.h"
 #include "channel/handshake.h"
 #include "channel/holdings.h"
 #include "channel/region.h"
@@ -99,7 +98,6 @@ class NodeLink final : public Connection {
   /// It stays mapped when the link is gone.
   [[nodiscard]] std::shared_ptr<Channel> keep_channel() const { return {channel_, &channel()}; }
   [[nodiscard]] const Holdings& table() const { return table_; }
-  [[nodiscard]] Emulation& emulation() const { return *reinterpret_cast<Emulation*>(emulation_.data()); }
   [[nodiscard]] int socket() const { return socket_.get(); }
   [[nodiscard]] const std::filesystem::path& socket_path() const override { return socket_path_; }
   [[nodiscard]] int block_file() const { return block_file_.get(); }
@@ -144,7 +142,6 @@ class NodeLink final : public Connection {
   FileMark doorbell_mark_;
   std::array<FileMark, 4> other_marks_;
   Region table_region_;
-  Region emulation_;
   std::shared_ptr<Region> channel_ = std::make_shared<Region>();
   Holdings table_;
   Unmapper unmapper_{block_address};

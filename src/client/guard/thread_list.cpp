@@ -158,21 +158,10 @@ SignalActions signal_actions_of(int pid) {
           .caught = number_in<std::uint64_t>(status.after("\nSigCgt:\t"), 16)};
 }
 
-bool is_stopped(int thread) {
-  const ThreadFile status{thread, "status", "/proc"};
-  const std::string_view state = status.after("\nState:\t");
-  return state.starts_with('T') || state.starts_with('t');
-}
-
 void for_each_process(const std::function<void(int)>& visit) {
   for_each_entry("/proc", [&](int, const char* entry) {
     if (const int pid = number_in<int>(entry, 10); pid != 0) visit(pid);
   });
-}
-
-int newest_pid() {
-  const ThreadFile load{0, "../../../loadavg"};
-  return number_in<int>(load.text().substr(load.text().rfind(' ') + 1), 10);
 }
 
 bool timers_are_scarce() {

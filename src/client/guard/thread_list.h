@@ -30,11 +30,7 @@ struct SignalActions {
 };
 /// Of any process. All are the default if it cannot be seen.
 [[nodiscard]] SignalActions signal_actions_of(int pid);
-/// By a signal or a debugger. For a thread of any process.
-[[nodiscard]] bool is_stopped(int thread);
 void for_each_process(const std::function<void(int)>& visit);
-/// The pid that the kernel has given out last, or zero.
-[[nodiscard]] int newest_pid();
 
 /// The descriptors that the process has ever had room for, and its threads.
 [[nodiscard]] int most_descriptors_and_threads();

@@ -3,12 +3,10 @@
 #include <unistd.h>
 
 #include <cstdarg>
-#include <tuple>
 
 #include "client/connection/family.h"
 #include "client/farewell.h"
 #include "client/interpose/interposed.h"
-#include "client/kill_commands.h"
 
 namespace fdsm {
 namespace {
@@ -26,8 +24,6 @@ constinit Next<int(int, const char*, Strings, Strings, int)> next_execveat{"exec
 
 template <class Function, class... Argument>
 int leave_by(Next<Function>& exec, Argument... arguments) {
-  // Only execveat has two arguments before the list.
-  note_command(std::get < sizeof...(Argument) == 3 ? 1 : 2 > (std::tuple{arguments...}));
   family::before_exec();
   Farewell* const farewell = own_farewell();
   if (farewell != nullptr) farewell->left = true;

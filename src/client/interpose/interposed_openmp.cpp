@@ -1,6 +1,6 @@
 // Serves OpenMP's locks in the block. One runtime keeps only an index into a table of its process there, and
 // another sleeps where no other node could wake it. A process may have several, each with its own locks.
-// It also stands in front of their emulated atomics, and counts libatomic as a runtime.
+// libatomic counts as one, since it has locks of its process too.
 #include <algorithm>
 #include <bit>
 #include <string>
@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "client/connection/process.h"
-#include "client/interpose/emulated_atomics.h"
 #include "client/interpose/interposed.h"
 #include "client/interpose/loaded_object.h"
 #include "client/interpose/task_locks.h"
@@ -53,10 +52,9 @@ consteval std::size_t entry_of(std::string_view name) {
   return static_cast<std::size_t>(std::ranges::find(functions, name, &Function::name) - functions.begin());
 }
 
-/// The last four are libatomic's, which take a size and then the object.
-constexpr std::array<std::string_view, 6> atomics{"GOMP_atomic_start", "GOMP_atomic_end",
-                                                  "__atomic_load",     "__atomic_store",
-                                                  "__atomic_exchange", "__atomic_compare_exchange"};
+/// libatomic's, which take a size and then the object.
+constexpr std::array<std::string_view, 4> atomics{"__atomic_load", "__atomic_store", "__atomic_exchange",
+                                                  "__atomic_compare_exchange"};
 
 // Each binary Python package may bring its own.
 constexpr std::size_t most_runtimes = 128;
@@ -76,14 +74,19 @@ int serve_lock(void* lock, std::uintptr_t hint, std::size_t entry) {
 using Word = std::uintptr_t;
 using AnyCall = int(Word, Word, Word, Word, Word, Word);
 
+void check_atomic(Word object, Word bytes) {
+  constexpr Word widest = 16;
+  if (!in_block(object) || object % widest + bytes <= widest) return;
+  end_process(
+      "an atomic object in the block does not fit in 16 aligned bytes, so libatomic would not keep other "
+      "processes out. Use a plain object and a mutex");
+}
+
 [[gnu::noinline]] int serve(const Arguments& arguments, std::size_t entry) {
   const std::size_t index = entry % entries_a_runtime;
   if (index < first_atomic) return serve_lock(at<void>(arguments[0]), arguments[1], entry);
-  if (index == first_atomic + 1) emulated_atomics::end_section();
-  if (index > first_atomic + 1) emulated_atomics::check_object(at<void>(arguments[1]), arguments[0]);
-  const int result = std::apply(std::bit_cast<AnyCall*>(originals[entry]), arguments);
-  if (index == first_atomic) emulated_atomics::begin_section();
-  return result;
+  check_atomic(arguments[1], arguments[0]);
+  return std::apply(std::bit_cast<AnyCall*>(originals[entry]), arguments);
 }
 
 template <std::size_t entry, class... Words>

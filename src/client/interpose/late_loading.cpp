@@ -248,9 +248,9 @@ void wait_for_loader() { ::dlclose(::dlopen(nullptr, RTLD_LAZY)); }
 bool divert(std::span<const Route> routes) { return divert(routes, {}); }
 
 void step_in_front_of_exits() {
-  [[maybe_unused]] static const bool done = divert_libc(
-      std::array{"_exit", "kill", "killpg", "raise", "system", "waitpid", "posix_spawn", "posix_spawnp",
-                 "execve", "execveat", "fexecve", "execv", "execvp", "execvpe", "execl", "execle", "execlp"});
+  [[maybe_unused]] static const bool done =
+      divert_libc(std::array{"_exit", "kill", "killpg", "raise", "execve", "execveat", "fexecve", "execv",
+                             "execvp", "execvpe", "execl", "execle", "execlp"});
 }
 
 bool step_in_front_of_libc() {

@@ -20,8 +20,7 @@ constexpr std::array versioned{
     Versioned{"pthread_cond_wait", "GLIBC_2.3.2"},   Versioned{"pthread_cond_timedwait", "GLIBC_2.3.2"},
     Versioned{"pthread_cond_signal", "GLIBC_2.3.2"}, Versioned{"pthread_cond_broadcast", "GLIBC_2.3.2"},
     Versioned{"timer_create", "GLIBC_2.34"},         Versioned{"lio_listio", "GLIBC_2.34"},
-    Versioned{"lio_listio64", "GLIBC_2.34"},         Versioned{"posix_spawn", "GLIBC_2.15"},
-    Versioned{"posix_spawnp", "GLIBC_2.15"}};
+    Versioned{"lio_listio64", "GLIBC_2.34"}};
 
 // These objects were loaded with the library, and have yet to run their constructors.
 [[maybe_unused]] const bool bound_at_start = (bind_to_present_versions(), true);
