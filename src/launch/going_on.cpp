@@ -56,7 +56,7 @@ Choice refuse_stranger(const Copy& newest, const JobRecord& record, const Order&
 Choice stay_with_folder(const JobRecord& record, const Order& order) {
   if (erases(record, order)) return nullptr;
   FDSM_TRY(check_may_build_on(record, order));
-  if (order.block_is_written && would_undo_later_writes(record, order)) {
+  if (order.block_is_written && record.contents == job::Contents::given_up && record.has_checkpoint) {
     return fail(
         fmt::format("the block has been written since its job was given up, and a restore would undo that. "
                     "To go back to step {}, run `fdsm dump --restore`. To keep it, take a checkpoint first, "

@@ -175,11 +175,6 @@ bool erases(const JobRecord& record, const Order& order) {
 
 bool has_had_no_job(const JobRecord& record) { return record.last_job.ranks == 0 && !record.has_checkpoint; }
 
-bool would_undo_later_writes(const JobRecord& record, const Order& order) {
-  return order.resume && !order.accept_loss && record.contents == Contents::given_up && record.restores &&
-         record.has_checkpoint;
-}
-
 Result<> check_may_follow(const JobRecord& record, const Order& order) {
   return choose_start(record, order, Look::first).map([](const archive::Copy*) {});
 }
@@ -375,6 +370,8 @@ job::Event job_start(const JobRecord& record, const Order& order, bool erasure_r
                       .lineage = draw(random),
                       .branches = branches};
   event.job_id = continues ? before.job_id : event.run_id;
+  event.takes_back =
+      order.block_is_as_given_up && event.start == Start::resume && event.same_job && record.restores;
   note_erasures(event, before, order, erasure_repeats);
   if (branches) {
     event.filling = {copy->number};

@@ -59,6 +59,7 @@ struct Order {
   /// It has writes that the record does not tell of. The leader finds that out before a copy replaces the
   /// block, and before --resume takes up a job that was given up.
   bool block_is_written = false;
+  bool block_is_as_given_up = false;  ///< It has looked, for that --resume, and found none.
 };
 
 inline constexpr const char* work_is_elsewhere =
@@ -80,8 +81,6 @@ inline constexpr const char* work_is_elsewhere =
 /// True with --fresh, unless a requeued script would erase its own progress.
 [[nodiscard]] bool erases(const job::JobRecord& record, const Order& order);
 [[nodiscard]] bool has_had_no_job(const job::JobRecord& record);
-/// The last job restores and was given up, so going on with it would undo whatever has been written since.
-[[nodiscard]] bool would_undo_later_writes(const job::JobRecord& record, const Order& order);
 /// Refuses to let a job build on the record's last one by accident. That is the cluster's, or a copy's in
 /// `archive`.
 [[nodiscard]] Result<> check_may_build_on(const job::JobRecord& record, const Order& order,

@@ -28,6 +28,24 @@ Tried<bool> is_written(Connection& connection, Timeout timeout) {
   return *versions != std::uint64_t{0};
 }
 
+/// Whether the checkpoint is that of a job that restores and was given up, for a run with --resume. One that
+/// fails before its restore leaves a record that no longer tells, so each notes what it has found.
+Tried<bool> follows_a_given_up_job(Connection& connection, const JobRecord& record, const Order& order,
+                                   Timeout timeout) {
+  // After another restore, a job may have been given up at the same checkpoint.
+  const std::uint64_t yes = record.checkpoint;
+  const std::uint64_t no = (std::uint64_t{record.restore} + 1) << 32 | record.checkpoint;
+  const PageId page = connection.layout().control_page(job::objection_page);
+  const auto last =
+      job::ask(connection, call::Wait{.page = page, .offset = job::last_resume_offset}, timeout);
+  JOB_TRY(last);
+  const bool follows = !order.accept_loss && record.contents == job::Contents::given_up &&
+                       (last->value == yes || (record.restores && last->value != no));
+  const Operation note{.offset = job::last_resume_offset, .data = job::bytes_of(follows ? yes : no)};
+  JOB_TRY(job::ask(connection, call::Modify{page, note}, timeout));
+  return follows;
+}
+
 }  // namespace
 
 Preparation::Preparation(const Site& site, Timeout call_timeout, Duration patience)
@@ -56,23 +74,36 @@ Tried<> Preparation::complete_findings(Connection& connection, JobRecord& record
   const auto choice = choose_start(record, order, Look::last);
   if (!choice || order.fresh) return {};
   const auto note = [&](bool written) { order.block_is_written = written; };
-  if (*choice == nullptr) {
-    if (!would_undo_later_writes(record, order)) return {};
-    return dump::has_later_writes({connection, longest_survey_}, record.checkpoint)
-        .map(note)
-        .map_error([](const Error&) { return Outcome::unavailable; });
-  }
+  if (*choice == nullptr) return look_for_later_writes(connection, record, order);
   if (record.has_checkpoint || record.filling != 0 || record.erasing()) return {};
   // The first look spares a program that is at work here, which a reservation would end.
   JOB_TRY(is_written(connection, longest_survey_).map(note));
   if (order.block_is_written) return {};
+  JOB_TRY(reserve_block(connection, record));
+  return is_written(connection, longest_survey_).map(note);
+}
+
+Tried<> Preparation::look_for_later_writes(Connection& connection, JobRecord& record, Order& order) const {
+  if (!order.resume || !record.has_checkpoint || (record.held() && !order.accept_loss)) return {};
+  const auto needed = follows_a_given_up_job(connection, record, order, call_timeout_);
+  JOB_TRY(needed);
+  if (!*needed || record.rewinding) return {};
+  JOB_TRY(reserve_block(connection, record));
+  const auto written = dump::has_later_writes({connection, longest_survey_}, record.checkpoint);
+  if (!written) return tl::unexpected{Outcome::unavailable};
+  order.block_is_written = *written;
+  order.block_is_as_given_up = !*written;
+  return {};
+}
+
+Tried<> Preparation::reserve_block(Connection& connection, JobRecord& record) const {
   const auto reserved =
       job::change_record(connection, record, job::ReserveBlock{record.revision}, call_timeout_);
   JOB_TRY(reserved);
   if (reserved->run != record.run || !reserved->reserved()) return tl::unexpected{Outcome::unavailable};
   record = *reserved;
   JOB_TRY(job::ask(connection, call::Flush{}, longest_survey_));
-  return is_written(connection, longest_survey_).map(note);
+  return {};
 }
 
 // A lost host's lock passes on a lease after its ranks were missed, and an attempt that counted on it would

@@ -28,6 +28,10 @@ class Preparation {
   [[nodiscard]] job::NodeSet suspects(const job::JobRecord& record);
 
  private:
+  /// Returns once every earlier write is saved.
+  [[nodiscard]] job::Tried<> reserve_block(Connection& connection, job::JobRecord& record) const;
+  [[nodiscard]] job::Tried<> look_for_later_writes(Connection& connection, job::JobRecord& record,
+                                                   Order& order) const;
   [[nodiscard]] job::NodeSet silent_nodes(const job::NodeSet& usable) const;
 
   const Site& site_;

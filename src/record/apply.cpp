@@ -122,7 +122,8 @@ void end_run(JobRecord& record, State state, int status, std::string_view why) {
     std::tie(state, status, why) = std::tuple{State::failed, stopped_status, std::string_view{stopped_at}};
   if (record.block.now == Block::held) record.filling = 0;  // All of the copy is in the checkpoint.
   if (state == State::finished && record.unattached == 0) finish_job(record);
-  if (record.block.now == Block::held && !record.has_checkpoint) set_block(record, Block::settled);
+  if (record.reserved() || (record.block.now == Block::held && !record.has_checkpoint))
+    set_block(record, Block::settled);
   record.state = state;
   record.move = Stop::none;
   record.status = static_cast<std::uint8_t>(status);
@@ -252,9 +253,10 @@ Block state_at_rest(const JobRecord& record) { return record.filling != 0 ? Bloc
 
 Verdict on(JobRecord& record, const ReserveBlock& event) {
   if (record.revision != event.revision || record.state != State::starting || record.begun) return overtaken;
-  if (record.has_checkpoint || record.filling != 0 || record.loading() || record.erasing()) return overtaken;
   if (record.reserved()) return needless;
-  set_block(record, Block::held);
+  if (record.held() || record.rewinding || record.filling != 0 || record.loading() || record.erasing())
+    return overtaken;
+  set_block(record, record.has_checkpoint ? Block::keeping : Block::held);
   return accepted;
 }
 
@@ -262,7 +264,8 @@ Verdict on(JobRecord& record, const BeginJob& event) {
   using Start = BeginJob::Start;
   if (record.revision != event.revision || record.state != State::starting || record.begun) return overtaken;
   if (record.loading() && event.start != Start::erase) return overtaken;
-  if (record.reserved()) set_block(record, Block::settled);
+  if (record.reserved() && event.takes_back) record.contents = Contents::mid_step;
+  if (record.reserved()) set_block(record, event.takes_back ? Block::held : Block::settled);
   if (event.start == Start::erase) erase(record);
   if (event.start == Start::accept_loss) accept_loss(record);
   if (record.contents == Contents::kept) return overtaken;

@@ -31,8 +31,8 @@ struct BeginRun {
   Duration max_lost = Cadence{}.max_lost;
 };
 
-/// The run is to replace a block that has no checkpoint with a copy. Others may not write until it has begun
-/// its job or ended, so that it can make sure that the block is empty.
+/// Others may not write until the run has begun its job or ended, so that it can make sure that it undoes
+/// nothing of theirs. The block has no checkpoint, or its job was given up. A writer can call the second off.
 struct ReserveBlock {
   std::uint64_t revision = 0;
 };
@@ -69,6 +69,8 @@ struct BeginJob {
   Filling filling;  ///< Only with an erasure.
   bool branches = false;
   bool restores = false;  ///< That copy is of this job, which restores.
+  bool takes_back =
+      false;  ///< This job restores and was given up, and nobody has written to the reserved block.
 };
 
 /// From a loader that has found the copy damaged, and takes an earlier one.

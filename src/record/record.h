@@ -235,7 +235,9 @@ struct JobRecord {
   [[nodiscard]] std::uint64_t distance() const { return steps_before + step; }
   [[nodiscard]] bool held() const { return block.now == Block::held || half_filled(); }
   /// See ReserveBlock.
-  [[nodiscard]] bool reserved() const { return block.now == Block::held && !has_checkpoint && !begun; }
+  [[nodiscard]] bool reserved() const {
+    return state == State::starting && !begun && block.now == (has_checkpoint ? Block::keeping : Block::held);
+  }
   [[nodiscard]] bool half_filled() const { return block.now == Block::filling; }
   [[nodiscard]] bool erasing() const { return block.now == Block::erasing; }
   [[nodiscard]] bool loading() const { return block.now == Block::loading; }

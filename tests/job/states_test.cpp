@@ -121,6 +121,10 @@ std::vector<Event> events_for(const World& world) {
   events.emplace_back(ReserveBlock{r.revision});
   if (r.attempts == 0 && r.filling == 0)
     events.emplace_back(BeginAttempt{r.run, r.attempt, r.restore, 0, {}, true});
+  if (const Truth& truth = world.truth;
+      r.contents == Contents::given_up && r.has_checkpoint && r.restores && !truth.foreign && !truth.result)
+    events.emplace_back(
+        BeginJob{.revision = r.revision, .start = Start::resume, .same_job = true, .takes_back = true});
   events.emplace_back(FallBack{r.attempt, {1}});
   if (r.attempt != 0 && (world.truth.restored || !r.held()) && !r.rewinding)
     for (const bool stops : {false, r.stop == Stop::asked || r.move == Stop::asked})

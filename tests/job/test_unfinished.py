@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 
+from known_issue import known_issue
 from user import FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run
 
 PREAMBLE = """
@@ -112,6 +113,44 @@ print("total %d" % words[0])
                         self.assertEqual(self.outsider(f"print(block.map()[{FAR}])"), (0, "1\n"))
                         self.assert_done(self.dump("--restore"))
                     self.assert_done(self.job(HALF_A_STEP, "--resume"))
+
+    def test_resume_closes_its_block_before_the_ranks_start(self):
+        (self.folder / "input").touch()
+        self.assertEqual(self.job(NEEDS_INPUT)[0], 3)
+        self.assert_done(self.dump("--restore"))
+        (self.folder / "input").unlink()
+        self.assertEqual(self.job(NEEDS_INPUT, "--resume")[0], 4)
+        self.assert_refused(self.outsider(f"block.write({FAR}, b'x')"), "Resume it")
+
+    def test_another_commands_early_failure_does_not_let_resume_undo_a_write(self):
+        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
+        self.assert_done(self.dump("--restore"))
+        self.assertEqual(self.job(NEEDS_INPUT, "--resume")[0], 4)
+        self.assert_a_write_is_not_undone()
+        self.assert_refused(self.job(NEEDS_INPUT, "--resume"), "has been written since")
+
+    def test_nor_does_its_restore_undo_one_that_came_after_its_start(self):
+        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
+        self.assert_done(self.dump("--restore"))
+        code = "print('ready', flush=True)\nwhile not os.path.exists('go'): time.sleep(0.02)\nblock.restore()"
+        with Background(*self.command(code, "--resume"), cwd=self.folder) as job:
+            job.await_line("ready")
+            written = self.outsider(f"block.fetch_add({FAR}, 1)")[0] == 0
+            (self.folder / "go").touch()
+            job.finish()
+        found = self.outsider(f"print(block.read({FAR}, 1)[0])")
+        self.assert_done(found)
+        with known_issue("takeover-undoes-write"):
+            self.assertEqual(int(found[1]), written)
+
+    def test_a_finished_jobs_last_steps_are_no_later_writes_when_its_extension_fails_early(self):
+        for name in "input", "tried":
+            (self.folder / name).touch()
+        self.assert_done(self.job(NEEDS_INPUT))
+        (self.folder / "input").unlink()
+        self.assertEqual(self.job(NEEDS_INPUT, "--resume")[0], 4)
+        (self.folder / "input").touch()
+        self.assert_done(self.job(NEEDS_INPUT, "--resume"))
 
     def test_so_does_a_command_that_took_it_over_and_failed_before_its_restore(self):
         self.assertEqual(self.job(HALF_A_STEP)[0], 3)
