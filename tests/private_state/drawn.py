@@ -21,7 +21,7 @@ in_job = "FDSM_RANK" in os.environ
 # No restore undoes the notes. The halos stand for an MPI window.
 notes = numpy.memmap("shared", "i8", shape=(8, 4))
 halos = numpy.memmap("shared", "i8", shape=(8, 2), offset=4096)
-STARTS, CONFIRMED, OFFERED = range(3)
+STARTS, CONFIRMED, OFFERED, MAY_REFUSE = range(4)
 notes[rank, STARTS] += 1
 attempt = int(os.environ["FDSM_ATTEMPT"]) if in_job else notes[0, STARTS]
 common, own = random.Random(f"{seed} {attempt}"), random.Random(f"{seed} {attempt} {rank}")
@@ -33,13 +33,15 @@ def model(name, tick):
     return numpy.arange(size.get(name, 9)) * (tick + 1) + rank
 
 
-def insist(call, *arguments):
+def insist(call, *arguments, saves=None):
     timeout = own.choice([None, 0.001, 0.003])
     while True:
+        lacks_put = saves is not None and halos[rank, 1] != saves
         block.set_timeout(timeout)
         try:
             return call(*arguments)
         except TIMED_OUT as error:
+            notes[rank, MAY_REFUSE] |= lacks_put
             timeout = timeout and min(timeout * 1.3, 10)
             if in_job and isinstance(error, fdsm.Unknown) and call != block.step and own.random() < 0.3:
                 be_refused(*own.choice([(block.checkpoint, 999), (block.broadcast, bytearray(3))]))
@@ -127,11 +129,14 @@ def save(tick):
         if tick % 2 == 1:
             work(tick := tick + 1)
             notes[rank, OFFERED] = max(notes[rank, OFFERED], tick)
+    notes[rank, MAY_REFUSE] = 0
     try:
-        insist(call, (tick + 1) // 2)
+        insist(call, (tick + 1) // 2, saves=tick)
     except fdsm.Invalid as error:
         # A put has landed between some rank's timeout and its repeat.
-        assert in_job and ("has changed" in str(error) or "another rank could not copy" in str(error)), error
+        may_refuse = set(numpy.flatnonzero(notes[:, MAY_REFUSE]))
+        is_own, is_anothers = "has changed" in str(error), "another rank could not copy" in str(error)
+        assert (is_own and rank in may_refuse) or (is_anothers and may_refuse - {rank}), error
         return tick
     perhaps_die()
     if call == block.checkpoint or (call == block.checkpoint_start and own.random() < 0.5):

@@ -20,6 +20,7 @@ class Plays(ScriptTest):
     def play(self, scenario, seed):
         (self.folder / "shared").write_bytes(bytes(8192))
         getattr(self, scenario)(seed)
+        return any((self.folder / "shared").read_bytes()[8:16])  # Rank 0 has confirmed a checkpoint.
 
     def in_a_job(self, seed):
         lending = "--no-lending" if seed % 4 == 2 else "--lending"
@@ -31,15 +32,17 @@ class Plays(ScriptTest):
             environment, status = os.environ | {"FDSM_SOCKET": str(socket_of(folder))}, -9
             while status == -9:
                 status, output = attempt(*PROGRAM, seed, TICKS, env=environment, cwd=self.folder)
-            self.assertEqual(status, 0, output)
+            self.assertEqual(status, 0, f"seed {seed}: {output}")
 
 
 class Drawn(Plays):
     def test_seeds(self):
-        for seed in range(FIRST, LAST + 1):
-            for scenario in "in_a_job", "alone":
-                with self.subTest(scenario, seed=seed):
-                    self.play(scenario, seed)
+        for scenario in "in_a_job", "alone":
+            seed, has_confirmed = FIRST, False
+            while seed <= LAST or not has_confirmed:
+                self.assertLess(seed, LAST + 10, "no checkpoint was ever confirmed")
+                has_confirmed |= self.play(scenario, seed)
+                seed += 1
 
 
 class Planted(Plays):

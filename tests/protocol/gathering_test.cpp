@@ -460,7 +460,7 @@ TEST_F(Gathering, ASectionOfTheCallersOwnProcessIsLetInWhileAnotherRankStaysAway
   start({0, 1});
   const auto first = story.begin(ranks[0]->call(checkpoint(1)));
   story.wait(10ms);
-  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{name}), 30 * Story::lease), Outcome::ok);
+  ASSERT_EQ(story.outcome(ranks[0]->call(call::Lock{name}), 25 * Story::lease), Outcome::ok);
   ASSERT_TRUE(story.store(*ranks[0], 1));
   story.begin(ranks[1]->call(checkpoint(1)));
   story.wait(200ms);
