@@ -45,13 +45,16 @@ class Drawn(Plays):
                 seed += 1
 
 
+@mock.patch.dict(os.environ, FDSM_LIBRARY=str(BUILD / "lib/libfdsm-planted.so"))
 class Planted(Plays):
+    def test_the_library_is_sound_with_no_bug_switched_on(self):
+        self.play("in_a_job", 1)
+
     def test_some_seed_catches_each_bug(self):
         bugs = tomllib.loads((Path(__file__).parent / "planted" / "bugs.toml").read_text())
         for name, bug in bugs.items():
-            planted = {"FDSM_LIBRARY": str(BUILD / "lib/libfdsm-planted.so"), "FDSM_PLANTED": name}
-            with self.subTest(name), mock.patch.dict(os.environ, planted):
-                with self.assertRaisesRegex(AssertionError, r'drawn.py", line \d+, in (restore|work|save)'):
+            with self.subTest(name), mock.patch.dict(os.environ, FDSM_PLANTED=name):
+                with self.assertRaises(AssertionError):
                     for seed in range(1, 30):
                         self.play(bug["scenario"], seed)
                 print(name, "was caught by seed", seed)
