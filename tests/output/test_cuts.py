@@ -92,7 +92,7 @@ class Cuts(ModelTest):
                 append("log", step), step == "3" and os.rename("log", "old/part")
             block.keep_file("log"), count_to_six(block.restore(), write)
             """)
-        self.assertIn("has been renamed to", self.job(code, status=1))
+        self.assertIn("has been rotated", self.job(code, status=1))
         (self.folder / "old/part").rename(self.folder / "log")
         self.job(code, "--continue")
         self.assertEqual((self.text("old/part"), self.text()), ("123", "456"))

@@ -8,16 +8,32 @@ from user import run
 
 
 class KnownIssues(ModelTest):
-    def test_a_log_that_another_process_has_taken_far_away_since_the_checkpoint_has_each_step_once(self):
-        self.job(python("""
+    def test_a_log_that_is_rotated_between_a_checkpoint_and_the_end_of_a_run_has_each_step_once(self):
+        code = python("""
             def write(step):
                 append("log", step)
                 if step == "3" and not os.path.exists("died"):
-                    os.system("mkdir -p far/away && mv log far/away")
+                    os.rename("log", "older")
             block.keep_file("log"), count_to_six(block.restore(), write)
+            """)
+        self.job(code, "--max-restarts", 0, status=137), self.job(code, "--continue")
+        with known_issue("rotated-log-repeats-steps"):
+            self.assertEqual(self.text("older") + self.text(), "123456")
+
+    def test_a_workers_hdf5_file_bears_a_kill_in_any_call(self):
+        output = self.job(python("""
+            import h5py
+            if block.restore() == 0:
+                h5py.File("out", "w")["saved"] = [7] * 99999; block.checkpoint(1)
+                if os.fork() == 0:
+                    file = h5py.File("out", "a")
+                    del file["saved"]
+                    file["in its place"] = [8] * 99999; os.kill(os.getpid(), 9)
+                os.wait(), die_once()
+            print("it has", h5py.File("out", "a")["saved"][50000])
             """))
-        with known_issue("log-rotated-out-of-sight"):
-            self.assertEqual(self.text("far/away/log") + self.text(), "123456")
+        with known_issue("hdf5-killed-in-a-write"):
+            self.assertIn("it has 7", output)
 
     def test_a_log_that_a_slow_pipeline_writes_has_each_step_once_or_is_refused(self):
         model = python("block.keep_file('log'); count_to_six(block.restore(), lambda x: print(x, flush=1))")

@@ -9,8 +9,8 @@ import time
 import unittest
 
 from models import ModelTest, python
-from jobs import node_pid
-from user import Background, attempt, run
+from jobs import HostsTest, environment_of, node_pid
+from user import FDSM, Background, attempt, run
 
 IN_TURN = """
     use fdsm
@@ -180,6 +180,46 @@ class Writers(ModelTest):
             block.keep_file("log"), block.restore(), append("log", "last year")
             os.chmod("log", 0o400), block.checkpoint(1), block.restore()
             """))
+
+
+class LostHost(ModelTest, HostsTest):
+    def test_a_rank_that_wakes_with_its_node_after_the_job_has_gone_on_writes_nothing(self):
+        model = self.build("model.c", """
+            int main(void) {
+              fdsm_t* dsm;
+              CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_keep_file(dsm, "log") && !fdsm_restore(dsm, NULL));
+              const int is_old = first_time();
+              CHECK(!system(is_old ? "echo $PPID $HOST > draft && mv draft old" : "touch new"));
+              while (access(is_old ? "go" : "stop", F_OK) != 0) usleep(1000);
+              return is_old ? fclose(fopen("log", "a")) : fdsm_detach(dsm);
+            }""")
+        self.list_hosts(5)
+        commands = [("env", f"HOST={n}", FDSM, "run", "-n", 1, *self.where(n), "--") for n in range(5)]
+        jobs = [self.enterContext(Background(*command, *model, cwd=self.folder)) for command in commands]
+
+        def wait_until(has_happened):
+            while not has_happened():
+                self.assertTrue(any(job.process.poll() is None for job in jobs))
+                time.sleep(0.02)
+
+        def signal_host(number):
+            for pid in sorted(self.survivors(), key=lambda pid: pid != int(rank)):
+                with contextlib.suppress(OSError):
+                    if environment_of(pid).get("HOST") == host:
+                        os.kill(pid, number)
+
+        wait_until((self.folder / "old").exists)
+        rank, host = self.text("old").split()
+        signal_host(signal.SIGSTOP)
+        try:
+            wait_until((self.folder / "new").exists)
+            (self.folder / "go").touch()
+        finally:
+            signal_host(signal.SIGCONT)
+        wait_until(lambda: int(rank) not in self.survivors())
+        self.stop_file.touch()
+        self.assertIn(0, [job.finish()[0] for job in jobs])
+        self.assertFalse((self.folder / "log").exists())
 
 
 if __name__ == "__main__":

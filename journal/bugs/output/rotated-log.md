@@ -3,7 +3,7 @@
 - **Found by:** An independent tester of kept files. The release gave it as a limit.
 - **How it showed:** A log that was renamed between a checkpoint and a kill kept the undone step. If the model itself had renamed it, the repeated step renamed the new log onto the old, and the saved lines were gone.
 - **Cause:** A restore looked only under the kept name.
-- **Fix:** In part. A restart that finds the checkpoint's inode and bytes under another name is refused, and touches nothing. Other rotations are still open.
+- **Fix:** In part. A restart within the run is refused if the file does not match its checkpoint, and touches nothing. A new run still goes on with a notice, since its user may have put the file away.
 - **Other options:** Undoing the rotation was built, and taken out again. A rank listed its renamings. A restore found the rotated files by that list, by the inode, or by name and bytes, copied the saved text back, and emptied them. An independent tester showed that it emptied a log that a finished run had put away, another job's result that began alike, an editor's backup, and a stranger that had been given an empty log's inode. Emptied files also used up a handler's backups. A second version passed those cases, but only by guessing from times and names what the user had meant. That is too little ground for emptying a file. Cutting the rotated file where it lies leaves it to the repeated rename.
 - **Test:** `output.cuts`, `test_a_restart_that_would_rename_*`.
 - **Cost:** Such a job ends at its restart, and needs its user.

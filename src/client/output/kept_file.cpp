@@ -11,7 +11,6 @@
 #include "client/output/flushing.h"
 #include "client/output/gzip_member.h"
 #include "client/output/relays.h"
-#include "client/output/rotation.h"
 #include "job/record.h"
 #include "system/files.h"
 
@@ -187,11 +186,13 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         // An empty file has nothing but its note to be known by.
         if (*fits && (is_new || end.length != 0)) fits = or_refusal(file->has_grown_from(end));
         ARRAYS_TRY(fits);
-        if (const auto rotated =
-                !*fits && !is_new && same_run && end.length != 0 ? find_rotated(path_, end) : std::nullopt) {
-          return arrays::refuse(path_.string() + " has been renamed to " + rotated->string() +
-                                " since the checkpoint, so steps would be lost or come twice; move it back, "
-                                "and go on with --continue");
+        // Nobody has chosen to go on without it, and the repeated step may rotate a new one onto the saved
+        // text.
+        if (!*fits && !is_new && same_run && !records->empty()) {
+          return arrays::refuse(
+              path_.string() +
+              " has been rotated, removed or replaced since the checkpoint, so steps "
+              "would be lost or come twice; put it back if you want it, and go on with --continue");
         }
         const bool has_others_output =
             *fits && others_first && file->end().length > std::max(*others_first, end.length);
