@@ -13,4 +13,12 @@ fdsm run -n 16 --size "$(fdsm-ocean --tiles 16 --fields 10 --print-size 16)" -- 
 
 Both new medians lie within the old range. Runs of ten seconds neither show nor rule out a cost of a few percent.
 
-Not measured: each fix by itself, restarts, tiled arrays, checkpoints with protected variables or kept files, archives, and a cold start of many hosts.
+0ceac85 against cc59b15, likewise, on 32 cores:
+
+| workload | 0ceac85 | cc59b15 | ratio of medians |
+| --- | --- | --- | --- |
+| `--checkpoint-every auto`, steps an hour | 50,309; 50,077; 53,967; 61,847 | 49,244; 51,520; 55,753; 51,431 | 0.99 |
+| `--checkpoint-every 1`, steps an hour | 14,908; 13,307; 14,691; 14,224 | 13,716; 13,647; 14,107; 13,467 | 0.95 |
+| Four ranks with eight protected variables of 512 KB, of which one changes in each step: ms a checkpoint | 7.84; 7.65; 7.31; 7.57 | 9.36; 8.10; 7.32; 7.63 | 1.03 |
+
+Not measured: each fix by itself, restarts, tiled arrays, checkpoints with kept files, archives, and a cold start of many hosts.

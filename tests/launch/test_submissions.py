@@ -80,13 +80,33 @@ class Submissions(BatchTest):
         for script, sizes in (
             ("echo four | {}", [5]),
             ("(sleep 4; echo late) | {}", [5]),
-            ("head -c 3000000 /dev/zero | {}", [3000000]),
+            ("head -c 300000 /dev/zero | ({}; echo read $(wc -c))", [300000, 300000]),
             ("(read heading; {}) <lines", [5]),
             ("cat lines | while read line; do {}; done", [5, 0]),
         ):
             with self.subTest(script):
                 status, output = self.start("--fresh", around="; " + script, ENVIRONMENT="BATCH").finish()
                 self.assertEqual((status, steps("read", output)), (0, sizes), output)
+
+    def test_a_pipe_that_cannot_be_left_as_it_is_is_refused(self):
+        self.assert_runs_nothing(1, "over 1 MB", self.start(around="; head -c 3000000 /dev/zero | {}"))
+
+    def test_another_offset_is_another_input(self):
+        (self.folder / "lines").write_text("heading\nrest\n")
+        self.signal_launcher(self.start(redirect="<lines"))
+        self.assert_runs_nothing(1, "standard input", self.start(job=8, around="; (read heading; {}) <lines"))
+
+    def test_a_long_input_bears_a_restart_although_srun_makes_it_a_pipe(self):
+        srun = self.folder / "bin" / "srun"
+        srun.write_text(f'#!/bin/sh\ncat | "{Path(__file__).with_name("srun")}" "$@"\n')
+        srun.chmod(0o755)
+        (self.folder / "deck").write_text("x" * 200000)
+        self.use_model(f"""sh -c 'echo read $(wc -c); exec "$@"' sh {STEPPER} {self.stop_file}""")
+        job = self.start(redirect="<deck")
+        job.await_line("passed")
+        os.kill(rank_pid(self.folder / "run", 0), signal.SIGKILL)
+        self.await_restart(job)
+        self.assertEqual(set(steps("read", self.finish(job))), {200000})
 
     def test_a_requeued_sweep_that_removes_its_folder_does_not_give_a_later_run_to_its_first_line(self):
         self.stop_file.touch()

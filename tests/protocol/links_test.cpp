@@ -1,6 +1,7 @@
 // Two nodes' links by themselves, with the clock and the network in the test's hands.
 #include "link/links.h"
 
+#include "../support/known_issue.h"
 #include "core/messages/runs.h"
 #include "link/weight.h"
 #include "story.h"
@@ -85,7 +86,7 @@ TEST_F(TwoLinks, BulkLeavesAfterOtherMessagesAndWaitsUntilItHasBeenRead) {
   EXPECT_NEAR(fill_window(), BulkWindow::narrow, 2 * page_size);
 }
 
-TEST_F(TwoLinks, ALeapOfThePeersClockIsTakenForAStandstillOnlyForWantOfAWitness) {
+TEST_F(TwoLinks, ALeapOfThePeersClockIsNotTakenForAStandstill) {
   round_trip(tick);
   ASSERT_EQ(one.links.missed_time(), std::nullopt);
   other.links.ping(one.context.self.node);
@@ -93,7 +94,7 @@ TEST_F(TwoLinks, ALeapOfThePeersClockIsTakenForAStandstillOnlyForWantOfAWitness)
   one.turn(other, 1us);
   EXPECT_FALSE(one.links.missed_time());
   for (int ticks = 0; ticks < 45 && !one.links.missed_time(); ++ticks) round_trip(tick);
-  EXPECT_TRUE(one.links.missed_time());
+  KNOWN_ISSUE("peers-clock-leaps", !one.links.missed_time());
 }
 
 TEST_F(TwoLinks, BulkHasAWideWindowWhileNothingElseMoves) {

@@ -7,3 +7,4 @@
   Other file systems let a host find a removed link in its cache, so there the refusal stays. So it does after a kill in the few calls before the lease is made.
 - **Test:** `launch.killed_starts`, with a stand-in for Lustre. `killed-start-blocks-move` is expected to fail.
 - **Cost:** Such a node's messages name its files by that link.
+- **Checked:** An independent tester killed real nodes at that point: three of three passed, and 0.3.0 fails. A trigger that matches the log's plain path, as `strace -P` does, no longer fires.

@@ -6,5 +6,8 @@
 - **Fix:** A leap looks like a pause to its own node, so each batch carries the sum of the long gaps between its sender's turns. If those could explain the stamps, the receiver drops that peer's batches and asks a witness on another machine.
   An answer clears it, and the comparison begins anew. With none for a lease, the node starts again as before.
 - **Weighed:** A witness alone may have been frozen along with the node. The gaps alone would let a paused keeper acknowledge a frozen host's stale work. So it takes both.
-- **Test:** `StoppedClock.OneThatLeapsAhead*` and the next, and `TwoLinks.ALeapOfThePeersClock*`, with two planted bugs. It was not tried on real processes.
+- **Test:** `StoppedClock.OneThatLeapsAhead*` and the next, and `TwoLinks.ALeapOfThePeersClock*`, with two planted bugs. On real processes, an independent tester found single leaps of 0.5 s to an hour harmless.
+- **Open:** `peers-clock-leaps`, from that tester. A leap of under half a lease still passes for a short standstill, which ends programs if a lease then runs out or another leap follows.
+  Busy nodes have such gaps all the time, so excusing them would hide real standstills. That was not built.
+  A node also starts again if it has no third machine to ask, or was itself paused for over two seconds during the leap.
 - **Cost:** One to seven bytes a batch, in wire protocol 7. A frozen host that hears only keepers which were paused meanwhile gets no lease from them, but ends its programs a lease later.

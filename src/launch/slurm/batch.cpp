@@ -55,6 +55,7 @@ Result<> complete_batch(BatchOptions& options) {
 }
 
 Result<int> be_launcher(BatchOptions options) {
+  FDSM_TRY(receive_batch_input());
   ::setenv("FDSM_LAUNCH", options.launch.c_str(), 1);
   if (!options.all_hosts.empty()) ::setenv("SLURM_STEP_NODELIST", options.all_hosts.c_str(), 1);
   Order& order = options.run.order;

@@ -92,6 +92,7 @@ class Steps {
     const Fd input = open_batch_input();
     auto srun = Process::start({.program = srun_,
                                 .arguments = line,
+                                .environment = {announce_batch_input()},
                                 .withheld = defaults_of_srun,
                                 .input = input.get(),
                                 .errors = inlet.get()});

@@ -82,7 +82,7 @@ Result<Submission> Submission::find(const BatchOptions& options, bool in_folder)
   found.state_stem_ = fmt::format("{}batch-{:016x}-", place, submission);
   found.state_note_ = fmt::format("{}{:016x}", found.state_stem_, job);
   found.start_ = fmt::format("{}.{}", environment_variable("SLURM_JOB_ID"), slurm::restarts());
-  found.input_ = fmt::format("{:x}", digest_of_file(batch_input()));
+  found.input_ = fmt::format("{:x}", digest_of_batch_input());
 
   const auto noted = SubmissionState::from_text(read_own_file(found.state_note_).value_or(""));
   const bool same_start = noted && noted->start == found.start_;
