@@ -483,7 +483,7 @@ Tried<> Launcher::take_up_attempt() {
   };
   attempt_.emplace(supervisor_, record_, order_, call_timeout_);
   if (record_.attempts == 1) whereabouts_.note_visit(site_);
-  if (!std::exchange(hosts_noted_, true)) whereabouts_.note_hosts(site_);
+  if (!std::exchange(hosts_noted_, true)) whereabouts_.note_hosts(site_, record_);
   if (hosts_.size() > 1 && !has_taken_part(site_)) note_taking_part(site_, true);
   if (const job::NodeSet missing = needed & ~situation_.up; missing.any()) {
     attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));

@@ -227,7 +227,8 @@ Result<> check_may_build_on(const JobRecord& record, const Order& order, std::st
   if (is_own_job(record, order) && record.restores) return {};
   // A requeued script begins at its first line, whose --continue does not mean a later line's run.
   const bool requeued = !order.fresh && first_since_requeue(record, order);
-  if (((order.fresh || requeued) && is_series(record)) || (requeued && record.erasures.count > 1))
+  if (((order.fresh || requeued) && (is_series(record) || order.batch_job.made_series)) ||
+      (requeued && record.erasures.count > 1))
     return fail(
         fmt::format("{} holds one of several runs of {}, and this may be another. {}", place, job, choice));
   if (record.contents == Contents::beyond_recall)

@@ -17,6 +17,9 @@ struct BatchJob {
   std::string array_index;  ///< Empty outside a job array.
   /// The program may read it, so it tells jobs apart. But the job may go on where it has another, or none.
   bool index_is_inherited = false;
+  /// An earlier start gave this command for several jobs in this folder, which may have been removed between
+  /// them.
+  bool made_series = false;
 };
 
 /// It is the same on every host.

@@ -565,6 +565,15 @@ class Notes(OnHosts):
         shutil.rmtree("branch")
         self.assert_turned_away("none of its work", "branch", 4, "--from", 1, "--continue", SLURM_JOB_ID=8)
 
+    def test_a_requeued_sweep_that_removes_its_folder_does_not_give_its_first_run_a_later_ones_work(self):
+        for job, status in (7, 0), (8, 3):
+            line, slurm = (f"run-{job}", 1, "--continue"), {"archive": False, "SLURM_JOB_ID": job}
+            self.assert_adds(1, *line, **slurm, STATUS=status)
+            shutil.rmtree(line[0])
+            self.assert_adds(100, *line[:2], **slurm, ADD=100)
+            self.assert_turned_away("several runs", *line, **slurm, SLURM_RESTART_COUNT=1)
+            self.assert_adds(100, *line, archive=False, SLURM_JOB_ID=9)
+
     def test_a_host_that_sees_a_copy_keeps_the_first_from_starting_over(self):
         self.assert_adds(1, "first", 1)
         self.list_only([0, 1], 3)

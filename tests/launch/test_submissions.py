@@ -8,6 +8,7 @@ import unittest
 from pathlib import Path
 
 from jobs import STEPPER, JobTest, eventually, node_pid, rank_pid, steps
+from known_issue import known_issue
 from test_slurm import SlurmTest
 from user import FDSM, Background, attempt, run
 
@@ -167,6 +168,15 @@ class Members(BatchTest):
         self.assertEqual(len(list(self.folder.glob("disk1/*/cluster.toml"))), 2)
         for index in 2, 1:
             self.assert_goes_on(saved[index - 1], self.member(index, "--continue", "", FDSM_DIR="disk1/run2"))
+
+    def test_a_new_submission_does_not_go_on_unasked_once_an_input_file_has_changed(self):
+        (self.folder / "namelist").write_text("dt = 300")
+        self.signal_launcher(self.start())
+        (self.folder / "namelist").write_text("dt = 600")
+        self.stop_file.touch()
+        output = self.start(job=8).finish()[1]
+        with known_issue("resubmission-ignores-input-files"):
+            self.assertNotIn("resuming", output)
 
     def test_the_submitting_jobs_index_names_no_folder_but_may_mean_another_experiment(self):
         saved = self.signal_launcher(self.start())

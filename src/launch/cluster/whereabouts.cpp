@@ -59,6 +59,29 @@ struct Visitors {
   [[nodiscard]] std::uint32_t tries_of(const BatchJob& job) const { return batch_job == job.id ? tries : 0; }
 };
 
+/// The last job that a batch job has run with one command and folder.
+struct Series {
+  std::uint64_t batch_job = 0;
+  std::uint32_t requeues = 0;
+  std::uint64_t job_id = 0;
+  bool several = false;  ///< One of its starts has run another.
+  bool operator==(const Series&) const = default;
+
+  static Series from(const fs::path& file) {
+    Series found;
+    std::istringstream{read_note(file)} >> found.batch_job >> found.requeues >> found.job_id >> found.several;
+    return found;
+  }
+};
+
+void note_in_series(const fs::path& note, const BatchJob& batch, std::uint64_t job_id) {
+  const Series last = Series::from(note);
+  const bool another = last.requeues == batch.requeues && last.job_id != job_id;
+  const Series now{batch.id, batch.requeues, job_id, last.batch_job == batch.id && (last.several || another)};
+  if (now != last)
+    write_note(note, fmt::format("{} {} {} {:d}\n", batch.id, batch.requeues, job_id, now.several));
+}
+
 std::string name_of_job(const Order& order, const std::string& index) {
   return fmt::format("{:016x}",
                      digest_of({std::to_string(digest_of(order.command)), working_folder() + index}));
@@ -96,8 +119,9 @@ std::string Whereabouts::text_of_hosts_notes(const Site& site) const {
   return fmt::format("{} {}\n{}", order_.batch_job.id, founders_of(site.config), site.folder.root.string());
 }
 
-void Whereabouts::note_hosts(const Site& site) const {
+void Whereabouts::note_hosts(const Site& site, const job::JobRecord& record) const {
   if (place_.empty()) return;
+  if (order_.batch_job.id != 0) note_in_series(series_note(site), order_.batch_job, record.job_id);
   const bool on_own_disks = site.config.durability == Durability::disk && !is_shared(site);
   const std::string text = text_of_hosts_notes(site);
   for (const std::string& index : indices_) {
@@ -126,6 +150,9 @@ void Whereabouts::tell(const Site& site, Order& order) const {
   order.missing_work = missing_work(site);
   order.later_run = later_run(site, digest_of(order_.command));
   order.later_job = later_run(site, any_command);
+  const Series series = Series::from(series_note(site));
+  order.batch_job.made_series =
+      series.several && series.batch_job == order.batch_job.id && series.requeues != order.batch_job.requeues;
 }
 
 std::string Whereabouts::later_run(const Site& site, std::uint64_t command) const {

@@ -13,7 +13,7 @@ class Whereabouts {
   Whereabouts(const SiteOptions& options, const Order& order);
 
   /// The job's work is on these hosts from now on. Each says so, since any may be the only one to come back.
-  void note_hosts(const Site& site) const;
+  void note_hosts(const Site& site, const job::JobRecord& record) const;
   /// If there is nothing to continue. `saw_end` says that the record is of our run, which is over.
   void forget_hosts_if_done(const Site& site, const job::JobRecord& record, bool saw_end) const;
   /// For a blank folder: refuses to begin anew a job that was left unfinished on other hosts.
@@ -67,6 +67,9 @@ class Whereabouts {
   [[nodiscard]] Path last_run_note(const Site& site, std::uint64_t command, const std::string& index) const;
   /// As LastRun names them.
   [[nodiscard]] std::string hosts_of(const Site& site) const;
+  [[nodiscard]] Path series_note(const Site& site) const {
+    return path_of("series", digest_of({job_, site.path_on_any_host()}));
+  }
   [[nodiscard]] Path end_note(const Site& site) const { return path_of("finished", site.config.id); }
   [[nodiscard]] Path visitors_note() const { return place_ / ".fdsm-visitors"; }
 

@@ -70,7 +70,7 @@ class Member {
     if (!record.active()) return record.status;
     run_ = record.run;
     order_.on_record(record);
-    whereabouts.note_hosts(site_);
+    whereabouts.note_hosts(site_, record);
     environment_ = rank_environment({record.cluster, record.attempt, rank_}, order_.ranks,
                                     site_.folder.socket(connection_.node()));
     narrator_.join(record);

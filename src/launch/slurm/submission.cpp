@@ -90,9 +90,6 @@ Result<Submission> Submission::find(const BatchOptions& options, bool in_folder)
   found.is_later_start_ = noted && !same_start && (options.chain || slurm::restarts() != 0);
   if (noted && (same_start || found.is_later_start_)) found.state_ = *noted;
   found.state_.repeated = found.state_.repeated || same_start;
-  found.state_.is_series =
-      found.state_.is_series || (same_start && (noted->stage == Stage::finished ||
-                                                (noted->input != "-" && noted->input != found.input_)));
   return found;
 }
 
@@ -111,14 +108,6 @@ std::optional<int> Submission::earlier_end() const {
 
 Result<> Submission::begin() {
   const Order& order = options_.run.order;
-  // The script may have removed the folder between two runs, and with it the record of the series.
-  if (is_later_start_ && state_.is_series && state_.stage == Stage::saved && !order.resume &&
-      options_.run.site.durability != "memory") {
-    return fail(fmt::format(
-        "{} holds one of several runs of this command, and this may be another. To go on with the last of "
-        "them, submit that one alone with --continue. To start over, submit the script anew with --fresh",
-        plain_path(options_.run.site.dir).string()));
-  }
   const bool has_work = is_later_start_ && state_.stage == Stage::saved && !state_.repeated;
   if (has_work && state_.input != input_ && !order.continues && !order.resume) {
     return fail(

@@ -12,13 +12,12 @@ std::optional<SubmissionState> SubmissionState::from_text(const std::string& tex
   char stage = 0;
   if (!(words >> state.start >> stage >> state.repeated >> state.idle_starts >> state.input))
     return std::nullopt;
-  words >> state.is_series;
   state.stage = Stage{stage};
   return state;
 }
 
 std::string SubmissionState::text() const {
-  return fmt::format("{} {} {:d} {} {} {:d}\n", start, raw(stage), repeated, idle_starts, input, is_series);
+  return fmt::format("{} {} {:d} {} {}\n", start, raw(stage), repeated, idle_starts, input);
 }
 
 }  // namespace fdsm::launch

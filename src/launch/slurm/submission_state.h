@@ -20,7 +20,6 @@ struct SubmissionState {
   Stage stage = Stage::unsaved;
   /// One start has given the command more than once, so the next start's may mean any of those runs.
   bool repeated = false;
-  bool is_series = false;    ///< One of those had finished before the next began.
   unsigned idle_starts = 0;  ///< In a row, up to that one. They have saved no new step.
   std::string input = "-";   ///< A digest of the standard input that the saved work has had.
 
