@@ -1,4 +1,5 @@
 // Checkpoints outside a job, from many nodes at once.
+#include "../support/known_issue.h"
 #include "job_story.h"
 
 namespace fdsm::sim {
@@ -60,6 +61,29 @@ TEST(CompetingCheckpoints, NoneWaitsLongerForAPageThatIsHeldForAStoreWhichItHold
     ASSERT_EQ(story.outcome(saver.call(checkpoint(step)), Story::bound), Outcome::ok) << step;
     story.wait(50ms + step % 10 * 700us);
   }
+}
+
+TEST(CompetingRestores, ARowOfThemLetsAnotherNodesReadIn) {
+  JobStory story{5};
+  Process& restorer = story.attach(NodeId{3});
+  Process& reader = story.attach(NodeId{1});
+  ASSERT_EQ(story.outcome(restorer.call(checkpoint(1))), Outcome::ok);
+  auto read = story.begin(reader.call(call::Read{PageId{0}}));
+  int longest = 0;
+  for (int round = 0, since = 0; round < 100; ++round) {
+    const auto restored = story.begin(restorer.call(restore()));
+    do {
+      if (read->has_value()) {
+        read = story.begin(reader.call(call::Read{PageId{0}}));
+        since = round;
+      }
+      story.wait(1ms);
+    } while (!restored->has_value());
+    story.wait(50ms);
+    longest = std::max(longest, round - since);
+  }
+  EXPECT_EQ(story.outcome(read), Outcome::ok);
+  KNOWN_ISSUE("restores-starve-others", longest < 10) << longest;
 }
 
 }  // namespace

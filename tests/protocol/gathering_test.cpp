@@ -576,6 +576,19 @@ TEST_F(Gathering, TheLongSectionsOfItsRanksOtherThreadsDoNotDelayACheckpoint) {
   EXPECT_LT(story.now(), began + Story::lease / 2);
 }
 
+TEST_F(Gathering, ThoseOfItsRanksOtherProcessesDelayItByOneSection) {
+  constexpr Duration section = 3 * Story::lease;
+  start({0, 1, 2});
+  for (const std::uint32_t rank : {0U, 1U, 2U}) {
+    Process& worker = worker_of(rank);
+    worker.start_thread(work_in_sections(worker, rank, section));
+    story.wait(section / 3);
+  }
+  const Time began = story.now();
+  ASSERT_TRUE(story.all_call(ranks, checkpoint(1), 20 * section).has_value());
+  KNOWN_ISSUE("long-sections-delay-checkpoint", story.now() < began + section + Story::lease);
+}
+
 TEST_F(Gathering, AnOutsiderCanEndASectionThatARankOfAnotherNodeWaitsFor) {
   constexpr LockName outer{LockSpace::program, 1};
   constexpr LockName inner{LockSpace::program, 2};

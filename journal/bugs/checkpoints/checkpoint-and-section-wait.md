@@ -8,5 +8,7 @@
   for twelve leases refuses the call in all ranks. A bound on all sections was rejected, since a long one is promised to be waited for. So one that
   waits outside the library, as on a pipe, still hangs. A look in `/proc` for a read of a pipe that the caller can write to was built, and undone.
   It missed sockets and semaphores, and refused a working section beside a thread that idled on a pipe.
+  The 24 leases were eight at first, with which the simulator's tests of sections pass too. A section that is let in becomes a part of the checkpoint, so
+  the longer wait keeps more of them out while another rank is only slow.
 - **Test:** `Gathering.ASectionOfTheCallersOwnProcessIsLetIn*`, `Gathering.ASectionThatWorksIsWaitedFor*`. `private_state.sections` is expected to fail.
 - **Cost:** A section that would have woken later than that refuses a checkpoint.

@@ -21,4 +21,4 @@ The first two are single runs of 3,000 checkpoints on a busy machine, so an idle
 - Wider numbers change the wire, every stored version, seal and record, and the job record, whose page is full. A keeper's entry for a version has 24 bytes and only a few spare bits.
 - Numbers that wrap need every page that has not been written for 2^31 checkpoints to be given a new interval first, in a reset of each shard. Eras are merged by their maximum, so a disk that returns with an old one would pass for the newest.
 
-**Test.** `Alone.CheckpointsGoOnAfterBillions`, which is expected to fail.
+**Test.** `Alone.CheckpointNumbersRunOutInsteadOfWrapping` shows the refusal.

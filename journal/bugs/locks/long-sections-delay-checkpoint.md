@@ -6,5 +6,5 @@ Status: fixed for a rank's own threads by [lock-waits-for-own-checkpoint.md](../
 - **How it showed:** Each rank's worker did sections of 3 s under a lock of its own, and a checkpoint took 9.8 s.
 - **Cause:** New sections are let in by turns, in case one that is under way waits for them. The turns start at half a lease.
 - **Fix:** None was tried.
-- **Test:** `Gathering.LongSections*`, expected to fail.
+- **Test:** `Gathering.ThoseOfItsRanksOtherProcesses*`, expected to fail.
 - **Cost:** None.
