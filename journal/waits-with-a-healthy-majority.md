@@ -36,6 +36,7 @@ A list of the shards in use would settle it, but then the first write to any sha
 - A, C and E are left, and A and C have the record. With B as steward it may have been chosen and opened, and B, D and N may be serving the new set.
 
 The two sets have majorities with no host in common, so one of the two sides must wait, and neither knows what the other has heard.
+In `KnownLimits.ThreeOfTheNewSetWait*` and `ThreeOfTheOldSetWait*` the other side does save a write meanwhile.
 
 ## Disks hang once the record has gone out
 

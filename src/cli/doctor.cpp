@@ -42,13 +42,14 @@ class Findings {
   }
   [[nodiscard]] bool failed() const { return failed_; }
   /// Runs those checks in a process of their own, since no signal ends some calls to a disk that hangs.
-  void check_apart(const std::filesystem::path& folder, const std::function<void()>& checks);
+  /// False if that gave no answer.
+  bool check_apart(const std::filesystem::path& folder, const std::function<void()>& checks);
 
  private:
   bool failed_ = false;
 };
 
-void Findings::check_apart(const std::filesystem::path& folder, const std::function<void()>& checks) {
+bool Findings::check_apart(const std::filesystem::path& folder, const std::function<void()>& checks) {
   std::array ends{-1, -1};
   std::ignore = std::fflush(stdout);
   const pid_t child = ::pipe(ends.data()) == 0 ? ::fork() : -1;
@@ -57,19 +58,23 @@ void Findings::check_apart(const std::filesystem::path& folder, const std::funct
     checks();
     ::_exit(std::fflush(stdout) != 0 || failed_ ? 1 : 0);
   }
-  if (child < 0) return add(Verdict::fail, "disk", fail_errno("cannot start its check").value().message);
+  if (child < 0) {
+    add(Verdict::fail, "disk", fail_errno("cannot start its check").value().message);
+    return false;
+  }
   const Fd said{ends[0]};
   ::close(ends[1]);
   if (pollfd end{.fd = said.get()}; ::poll(&end, 1, disk_patience / 1ms) != 1) {
     ::kill(child, SIGKILL);
-    return add(
-        Verdict::fail, "disk",
+    add(Verdict::fail, "disk",
         fmt::format("{} has not answered for {} s; check that disk", folder.string(), disk_patience / 1s));
+    return false;
   }
   fmt::print("{}", read_all(said.get(), "a pipe").value_or(""));
   int status = 0;
   ::waitpid(child, &status, 0);
   failed_ |= status != 0;
+  return true;
 }
 
 void check_kernel(Findings& findings) {
@@ -190,6 +195,14 @@ void check_disks(Findings& findings, const ClusterFolder& folder, const ClusterC
   for (struct stat status{};
        ::lstat(root.c_str(), &status) != 0 && errno == ENOENT && root.has_relative_path();)
     root = plain_path(root).parent_path();
+  // A server that hangs does not even say which file system it is.
+  for (std::size_t node = 0; node < config.hosts.size(); ++node) {
+    const std::filesystem::path data = folder.data(static_cast<NodeId>(node));
+    if (!findings.check_apart(data, [&] {
+          if (::access(data.c_str(), F_OK) == 0) place_of(data);
+        }))
+      return;
+  }
   std::vector places{place_of(root)};
   const std::vector<NodeId> nodes = nodes_with_data_here(folder, config);
   if (nodes.empty()) places.front().nodes = 1;

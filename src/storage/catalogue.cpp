@@ -33,10 +33,10 @@ Recovered Catalogue::recover(Broken broken) {
 
   Recovered recovered{.handovers = witness_.handovers()};
   for (const auto& [shard, id] : seals_) {
-    const Seal seal = decode_seal(log_.read({&id, 1}).front());
+    const Seal seal = decode_seal(log_.read_or_recall(id));
     shards[shard] = {.sealed = seal.sealed, .era = seal.era, .starts = seal.starts};
   }
-  for (const auto& [shard, id] : records_) shards[shard].record = decode_record(log_.read({&id, 1}).front());
+  for (const auto& [shard, id] : records_) shards[shard].record = decode_record(log_.read_or_recall(id));
   for (auto& [shard, stored] : shards) {
     stored.shard = shard;
     recovered.shards.push_back(std::move(stored));
@@ -63,7 +63,7 @@ Recovered Catalogue::recover(Broken broken) {
 std::map<PageVersion, EntryId> Catalogue::take_up(std::span<const EntryId> notes, Versions& versions) {
   std::map<PageVersion, EntryId> taken;
   for (const EntryId note : notes | std::views::reverse) {
-    const Aside aside = decode_aside(log_.read({&note, 1}).front());
+    const Aside aside = decode_aside(log_.read_or_recall(note));
     const auto place = std::ranges::lower_bound(versions, aside.key, {}, &Versions::value_type::first);
     const bool known = place != versions.end() && place->first == aside.key;
     if (const EntryId id = known ? EntryId{} : log_.take_up(aside.spot); id != EntryId{}) {

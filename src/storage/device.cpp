@@ -182,6 +182,14 @@ std::vector<std::uint64_t> Device::read_what_is_left(std::uint64_t offset, std::
   return unreadable;
 }
 
+std::vector<std::uint64_t> Device::read_past_bad_blocks(std::uint64_t offset, std::span<std::byte> bytes) {
+  std::vector<std::uint64_t> bad = read_what_is_left(offset, bytes);
+  const bool few = bad.size() == 1 || 2 * bad.size() * block_size <= bytes.size();
+  if (bad.empty() || (few && bad == read_what_is_left(offset, bytes))) return bad;
+  read_patiently(offset, bytes);
+  return {};
+}
+
 void Device::wipe(std::span<const std::uint64_t> blocks) {
   if (blocks.empty()) return;
   AlignedBuffer zeros(block_size);

@@ -59,6 +59,8 @@ class Device {
   bool read_around_errors(std::uint64_t offset, std::span<std::byte> bytes, std::size_t most);
   /// The same for any number of blocks, so it is patient only once. Gives their offsets.
   std::vector<std::uint64_t> read_what_is_left(std::uint64_t offset, std::span<std::byte> bytes);
+  /// The same, but it throws Unreadable at an outage: most of several blocks fail, or others each time.
+  std::vector<std::uint64_t> read_past_bad_blocks(std::uint64_t offset, std::span<std::byte> bytes);
   /// Writes zeros over the blocks at those offsets, durably.
   void wipe(std::span<const std::uint64_t> blocks);
   /// A write that was refused for want of room has spoilt nothing, so it alone may be tried again.

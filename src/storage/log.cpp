@@ -292,7 +292,6 @@ EntryId Log::take_up(const Spot& spot) {
   }
   std::erase(spare_, segment);
   std::erase(holes_, segment);
-  if (segments_[segment].unread) check(segment);
   const std::uint32_t slot = slots_.take();
   occupy(slot, spot.position, spot.length);
   places_[slot].next = 0;
@@ -301,6 +300,7 @@ EntryId Log::take_up(const Spot& spot) {
   spoilt_.insert(slot);
   news_of_damage_ = true;
   set_aside(EntryId{slot});
+  if (segments_[segment].unread) check(segment);
   return EntryId{slot};
 }
 

@@ -54,6 +54,8 @@ class Log {
   void erase(EntryId id);
   /// Entries that lie close together cost one read. One that is spoilt comes back empty.
   [[nodiscard]] std::vector<std::vector<std::byte>> read(std::span<const EntryId> ids);
+  /// For any entry but a version. The outline has those too.
+  [[nodiscard]] std::vector<std::byte> read_or_recall(EntryId id);
   /// Hands what has been appended to the device, so that the next sync has less to wait for.
   void write_frame();
   [[nodiscard]] std::uint64_t unwritten_bytes() const { return frame_.piece_bytes; }

@@ -59,6 +59,7 @@ class Scanner {
 
   Scan skim(Device& device, Outline& outline) {
     measure(device);
+    skims_ = true;
     const std::uint64_t known = durable_;
     for (std::uint32_t segment = 0; segment < runs_.size(); ++segment) {
       std::uint64_t end = 0;
@@ -104,9 +105,11 @@ class Scanner {
   void read_run(Device& device, std::uint32_t segment) {
     const std::uint64_t start = geometry_.start_of(segment);
     const auto bytes = buffer_.bytes().first(length_at(start));
-    read(device, start, bytes);
-    runs_[segment] = scan_segment(start, bytes);
-    scan_.segments[segment].unread = false;
+    const bool readable = read(device, start, bytes);
+    Run run = scan_segment(start, bytes);
+    // The outline's word stands for what cannot be read.
+    if (readable || run.last > runs_[segment].last) runs_[segment] = std::move(run);
+    scan_.segments[segment].unread = !readable;
   }
 
   Scan finish() {
@@ -117,12 +120,16 @@ class Scanner {
     return std::move(scan_);
   }
 
-  void read(Device& device, std::uint64_t start, std::span<std::byte> bytes) const {
+  /// False if it has passed over blocks that may hold frames.
+  bool read(Device& device, std::uint64_t start, std::span<std::byte> bytes) const {
     if (has_ring_ && start == geometry_.start_of(SketchRing::segment)) {
       device.read_around_errors(start, bytes, bytes.size());
+    } else if (skims_) {
+      return device.read_past_bad_blocks(start, bytes).empty();
     } else {
       device.read_patiently(start, bytes);
     }
+    return true;
   }
 
   // What the log's own frames have shown to be synced stands, whatever the outline makes of them.
@@ -198,6 +205,7 @@ class Scanner {
   Geometry geometry_;
   std::uint64_t durable_;
   bool has_ring_;
+  bool skims_ = false;
   std::uint64_t size_ = 0;
   AlignedBuffer buffer_{geometry_.segment_size};
   std::vector<Run> runs_;

@@ -116,6 +116,22 @@ std::vector<Log::Found> Log::assemble(std::vector<ScannedPiece> pieces) {
   return found;
 }
 
+std::vector<std::byte> Log::read_or_recall(EntryId id) {
+  std::vector<std::byte> entry = std::move(read({&id, 1}).front());
+  if (!entry.empty()) return entry;
+  for (auto slot = static_cast<std::uint32_t>(id); slot != 0; slot = places_[slot].next) {
+    const std::vector<std::byte> piece = outline_.piece_at(places_[slot].position);
+    if (piece.empty() || !holds(slot, piece)) {
+      // It would pass for damage, for which the whole log can be given up.
+      if (std::ranges::any_of(segments_, &Segment::has_bad_blocks))
+        throw Unreadable{std::system_error(EIO, std::generic_category(), "cannot read a record of the log")};
+      return {};
+    }
+    entry.insert(entry.end(), piece.begin() + sizeof(PieceHeader), piece.end());
+  }
+  return entry;
+}
+
 bool Log::check_one() {
   const auto next = std::ranges::find(segments_, true, &Segment::unread);
   if (next == segments_.end()) return false;
@@ -129,21 +145,21 @@ void Log::check(std::uint32_t segment) {
   const std::uint64_t start = geometry_.start_of(segment);
   AlignedBuffer buffer(geometry_.segment_size);
   if (!state.in_use) {
-    device_->wipe(device_->read_what_is_left(start, buffer.bytes()));
+    const std::vector<std::uint64_t> bad = device_->read_what_is_left(start, buffer.bytes());
+    if (state.pieces_aside == 0) device_->wipe(bad);
     return device_->wipe(frames_from(frame_.sequence, buffer.bytes(), start, geometry_.salt));
   }
   const auto sound = [&] {
-    return read_blocks(start, buffer.bytes()) &&
-           end_of_frames(buffer.bytes(), start, geometry_.salt).checksum == state.last_checksum;
+    return end_of_frames(buffer.bytes(), start, geometry_.salt).checksum == state.last_checksum;
   };
-  if (sound()) return;
+  if (read_blocks(start, buffer.bytes()) && sound()) return;
   note_damage(segment);
   repair(segment);
   // The error may pass, so nothing is written over those pieces.
   if (!read_blocks(start, buffer.bytes())) return;
   if (failed_corrections_ < most_failed_corrections && correct_segment(*device_, geometry_, segment).failed)
     ++failed_corrections_;
-  if (sound()) return;
+  if (!read_blocks(start, buffer.bytes()) || sound()) return;
   disk_bytes_ -= state.allocated;
   buffer = write_rebuilt(segment, state);
   disk_bytes_ += state.allocated;

@@ -218,6 +218,18 @@ void Outline::visit(std::uint32_t segment, const std::function<void(const Parsed
            known.rest().subspan(known.header.map_bytes)});
 }
 
+std::vector<std::byte> Outline::piece_at(std::uint64_t position) {
+  std::vector<std::byte> piece;
+  visit(position / geometry_.segment_size, [&](const ParsedFrame& frame) {
+    std::uint64_t at = frame.header.position + sizeof frame.header + frame.header.map_bytes;
+    for (auto rest = frame.pieces; !rest.empty() && at <= position; rest = rest.subspan(kept_of(rest))) {
+      if (at == position) append(piece, rest.first(kept_of(rest)));
+      at += sizeof(PieceHeader) + header_of<PieceHeader>(rest).size;
+    }
+  });
+  return piece;
+}
+
 void Outline::extend(Device& log, std::uint32_t segment, std::uint64_t last_sequence) {
   std::vector<std::byte> slot;
   std::uint64_t end = geometry_.start_of(segment);

@@ -52,6 +52,8 @@ class Outline {
   [[nodiscard]] std::uint32_t segments();
   /// That segment's frames, with their pieces cut short.
   void visit(std::uint32_t segment, const std::function<void(const ParsedFrame&)>& visit);
+  /// What it has of the piece at that position of the log, or nothing.
+  [[nodiscard]] std::vector<std::byte> piece_at(std::uint64_t position);
   /// How much of a piece is kept. It looks at no more than that.
   [[nodiscard]] static std::size_t kept_of(std::span<const std::byte> piece);
   /// Makes each broken frame in a segment's `bytes` again, with a stand-in for every version that reads

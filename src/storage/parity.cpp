@@ -82,7 +82,7 @@ void Parity::follow(Device& log, const Geometry& geometry, const Scan& scan) {
     changed = true;
     if (slot) discard(segment);
     if (!in_use) continue;
-    log.read_patiently(geometry.start_of(segment), buffer.bytes());
+    if (!log.read_past_bad_blocks(geometry.start_of(segment), buffer.bytes()).empty()) continue;
     const FramesEnd end = end_of_frames(buffer.bytes(), geometry.start_of(segment), geometry.salt);
     begin(segment);
     add(buffer.bytes().first(end.offset), end.checksum);
@@ -134,8 +134,11 @@ bool Parity::repair(Device& log, const Geometry& geometry, std::uint32_t segment
 std::optional<Parity::Note> Parity::newest_note() {
   std::optional<Note> newest;
   for (std::uint32_t segment = slots(); segment-- > 0;) {
-    const std::unique_ptr<Slot> slot = read(segment);
-    if (slot && (!newest || slot->note.durable > newest->durable)) newest = slot->note;
+    const auto slot = std::make_unique<Slot>();
+    const auto bytes = std::as_writable_bytes(std::span(slot.get(), 1));
+    device_->read_patiently(segment * sizeof(Slot), bytes);
+    if (checksum_holds(bytes, owner_) && (!newest || slot->note.durable > newest->durable))
+      newest = slot->note;
   }
   return newest;
 }

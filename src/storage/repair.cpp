@@ -87,17 +87,6 @@ Corrected correct_segment(Device& device, const Geometry& geometry, std::uint32_
   return corrected;
 }
 
-std::vector<std::uint64_t> bad_blocks(Device& device, const Geometry& geometry, std::uint32_t segment) {
-  const std::uint64_t start = geometry.start_of(segment);
-  AlignedBuffer buffer(
-      std::min<std::uint64_t>(geometry.segment_size, round_up(device.size() - start, block_size)));
-  std::vector<std::uint64_t> bad = device.read_what_is_left(start, buffer.bytes());
-  const bool few = 2 * bad.size() * block_size <= buffer.bytes().size();
-  if (bad.empty() || (few && bad == device.read_what_is_left(start, buffer.bytes()))) return bad;
-  device.read_patiently(start, buffer.bytes());
-  return {};
-}
-
 std::size_t repair_log(Device& device, const Geometry& geometry) {
   std::size_t frames = 0;
   int failures = 0;

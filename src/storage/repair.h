@@ -25,9 +25,4 @@ Corrected correct_segment(Device& device, const Geometry& geometry, std::uint32_
 /// The same for all segments. Returns how many frames.
 std::size_t repair_log(Device& device, const Geometry& geometry);
 
-/// The positions in that segment that fail to read again and again. Throws Unreadable if those are most of
-/// it, or not the same each time: that is an outage, which may pass.
-[[nodiscard]] std::vector<std::uint64_t> bad_blocks(Device& device, const Geometry& geometry,
-                                                    std::uint32_t segment);
-
 }  // namespace fdsm::storage

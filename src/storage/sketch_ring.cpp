@@ -12,16 +12,13 @@ struct RecordHeader {
   std::uint64_t length = 0;         ///< With this.
 };
 
-/// As many as the parity makes up for in any other segment.
-constexpr std::size_t most_unreadable_blocks = 4;
-
 }  // namespace
 
 std::vector<SketchRing::Record> SketchRing::read(Device& log, const Geometry& geometry) {
   std::vector<Record> records;
   AlignedBuffer buffer(std::min<std::uint64_t>(geometry.segment_size, round_up(log.size(), block_size)));
   if (buffer.bytes().empty()) return records;
-  log.read_around_errors(0, buffer.bytes(), most_unreadable_blocks);
+  log.read_past_bad_blocks(0, buffer.bytes());
   for (std::size_t position = 0; position < buffer.bytes().size(); position += block_size) {
     const auto rest = buffer.bytes().subspan(position);
     const auto header = header_of<RecordHeader>(rest);

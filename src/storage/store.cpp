@@ -52,28 +52,21 @@ Opened start_log(const Folder& folder, Broken broken = Broken::refuse) {
 
 bool holds_bytes(const fs::path& file) { return fs::exists(file) && fs::file_size(file) != 0; }
 
-void repair_witness(const Folder& folder, Parity& parity) {
-  const auto restore = [&] {
-    const std::optional<Parity::Note> note = parity.newest_note();
-    if (!note || !holds_bytes(folder.witness())) return false;
-    Witness::restore(*open_file(folder.witness(), Caching::buffered), folder.identity_hash(), note->salt,
-                     note->durable);
-    // With no count, every retired host would pass for gone.
-    read_witness(folder).note_handovers(0);
-    return true;
-  };
-  try {
-    Witness::repair(*open_file(folder.witness(), Caching::buffered), folder.identity_hash());
-    std::ignore = read_witness(folder);
-  } catch (const Damage&) {
-    if (!restore()) throw;
-  } catch (const Unreadable&) {
-    // Less than a whole block would have to be read first.
-    const auto wipe = [&] {
-      open_file(folder.witness(), Caching::buffered)->wipe(std::array<std::uint64_t, 1>{});
-    };
-    if (!parity.newest_note() || !attempt(wipe) || !restore()) throw;
-  }
+bool restore_witness(const Folder& folder, Parity& parity) {
+  const std::optional<Parity::Note> note = parity.newest_note();
+  if (!note || !holds_bytes(folder.witness())) return false;
+  Witness::restore(*open_file(folder.witness(), Caching::buffered), folder.identity_hash(), note->salt,
+                   note->durable);
+  return true;
+}
+
+void repair_witness(const Folder& folder, Parity& parity) try {
+  Witness::repair(*open_file(folder.witness(), Caching::buffered), folder.identity_hash());
+  std::ignore = read_witness(folder);
+} catch (const Damage&) {
+  if (!restore_witness(folder, parity)) throw;
+} catch (const Unreadable&) {
+  attempt([&] { restore_witness(folder, parity); });  // Or else the next read fails too.
 }
 
 void repair(const Folder& folder) {
@@ -81,15 +74,21 @@ void repair(const Folder& folder) {
   repair_witness(folder, parity);
   const Geometry geometry{read_witness(folder).salt()};
   const std::unique_ptr<Device> log = open_file(folder.log(), Caching::direct);
-  std::vector<std::uint64_t> bad;
+  AlignedBuffer buffer(geometry.segment_size);
   for (std::uint32_t segment = 0; geometry.start_of(segment) < log->size(); ++segment) {
-    std::vector<std::uint64_t> own = bad_blocks(*log, geometry, segment);
-    if (own.size() <= Parity::stripes && parity.repair(*log, geometry, segment))
-      own = bad_blocks(*log, geometry, segment);
-    bad.insert(bad.end(), own.begin(), own.end());
+    if (log->read_past_bad_blocks(geometry.start_of(segment), buffer.bytes()).size() <= Parity::stripes)
+      parity.repair(*log, geometry, segment);
   }
-  log->wipe(bad);
   repair_log(*log, geometry);
+}
+
+// Such blocks may read again, and other keepers may have the same trouble, so nothing is given up for them.
+Opened start_past_bad_blocks(const Folder& folder, const Unreadable& error) try {
+  Opened opened = start_log(folder, Broken::find_later);
+  opened.warning = std::string{error.what()} + "; the rest of the log is in use, but check the disk";
+  return opened;
+} catch (const Damage&) {
+  throw Unreadable{error};
 }
 
 Opened start_or_repair_log(const Folder& folder) {
@@ -116,6 +115,8 @@ Opened start_or_repair_log(const Folder& folder) {
     return opened;
   } catch (const Damage&) {
     if (!holds_bytes(folder.log())) throw;
+  } catch (const Unreadable& error) {
+    return start_past_bad_blocks(folder, error);
   }
   Opened opened = start_log(folder, Broken::rebuild);
   opened.warning = fmt::format(
@@ -204,10 +205,18 @@ Result<Opened> open_in_memory(const Folder& folder, std::optional<Label> label, 
                 first_start ? "" : "a store in memory keeps nothing across a restart"};
 }
 
+/// Disks and file systems fail with many codes, so these are the ones that the user or the machine causes.
+bool blames_disk(int code) {
+  constexpr std::array others{0,     ENOMEM, EMFILE, ENFILE,  ENOSPC, EDQUOT, EFBIG,       EACCES,
+                              EPERM, ENOENT, EEXIST, ENOTDIR, EISDIR, ELOOP,  ENAMETOOLONG};
+  return std::ranges::count(others, code) == 0;
+}
+
 Result<Opened> open_folder(const fs::path& path, const Identity& identity, Durability durability) try {
   Result<Folder> folder = Folder::lock(path, identity);
   FDSM_TRY(folder);
-  const auto label = folder->read_label();
+  auto label = folder->read_label();
+  if (!label && blames_disk(label.error().code) && has_own_witness(*folder)) label = std::optional<Label>{};
   FDSM_TRY(label);
   const bool first_start =
       *label && (*label)->origin == Origin::founder && folder->unstarted() && !holds_bytes(folder->log());
@@ -226,13 +235,6 @@ Result<Opened> open_folder(const fs::path& path, const Identity& identity, Durab
                     .code = unreadable          ? EIO
                             : system != nullptr ? system->code().value()
                                                 : 0});
-}
-
-/// Disks and file systems fail with many codes, so these are the ones that the user or the machine causes.
-bool blames_disk(int code) {
-  constexpr std::array others{0,     ENOMEM, EMFILE, ENFILE,  ENOSPC, EDQUOT, EFBIG,       EACCES,
-                              EPERM, ENOENT, EEXIST, ENOTDIR, EISDIR, ELOOP,  ENAMETOOLONG};
-  return std::ranges::count(others, code) == 0;
 }
 
 }  // namespace

@@ -10,11 +10,20 @@ namespace fdsm::storage {
 
 void Witness::create(Device& device, std::uint64_t owner) {
   std::random_device random;
-  restore(device, owner, std::uniform_int_distribution<std::uint64_t>()(random), 0);
+  write(device, {.salt = std::uniform_int_distribution<std::uint64_t>()(random)}, owner);
+  device.sync();
 }
 
 void Witness::restore(Device& device, std::uint64_t owner, std::uint64_t salt, std::uint64_t sequence) {
-  write(device, {.salt = salt, .sequence = sequence}, owner);
+  // Less than a whole block would have to be read first.
+  std::array<std::byte, block_size> block{};
+  const Note note{.salt = salt, .sequence = sequence};
+  std::memcpy(block.data(), &note, sizeof note);
+  stamp_checksum(std::span(block).first(sizeof note), owner);
+  // With no count, every retired host would pass for gone.
+  const std::array none{0U, ~0U};
+  std::memcpy(&block[handovers_offset], none.data(), sizeof none);
+  device.write(0, block);
   device.sync();
 }
 

@@ -39,6 +39,14 @@ class Damage(UserTest):
                 file.seek(at)
                 file.write(wrong)
 
+    def unreadable(self, bad: dict):
+        for file, blocks in bad.items():
+            file.with_suffix(".bad").mkdir()
+            for block in blocks:
+                (file.with_suffix(".bad") / str(block)).touch()
+        library = BUILD / "lib" / "libtest-odd-file-system.so"
+        return mock.patch.dict(os.environ, LD_PRELOAD=str(library), ODD_SECTORS="1")
+
     def await_status(self, wanted: Callable[[dict], object]) -> dict:
         deadline = time.monotonic() + 120
         while True:
@@ -46,6 +54,13 @@ class Damage(UserTest):
             if wanted(status := json.JSONDecoder().raw_decode(output)[0]):
                 return status
             self.assertLess(time.monotonic(), deadline, output)
+
+    def start_until_three_are_troubled(self) -> None:
+        try:
+            run(FDSM, "cluster", "up", "--dir", self.dir, "--no-wait")
+            self.await_status(lambda status: len(status.get("disk_troubles", [])) >= 3)
+        finally:
+            attempt(FDSM, "cluster", "down", "--dir", self.dir)
 
     def await_damaged(self, ranges: list) -> None:
         self.await_status(lambda status: status.get("damaged") == ranges)
@@ -118,14 +133,28 @@ class Damage(UserTest):
         bad = {self.logs[0]: [*range(20, 40), *range(300, 312)], self.logs[1]: [400],
                self.logs[2]: [self.logs[2].stat().st_size // PAGE], self.logs[3].with_name("witness"): [0]}
         os.truncate(self.logs[2], self.logs[2].stat().st_size + 8 * PAGE)
-        for file, blocks in bad.items():
-            file.with_suffix(".bad").mkdir()
-            for block in blocks:
-                (file.with_suffix(".bad") / str(block)).touch()
-        odd = {"LD_PRELOAD": str(BUILD / "lib" / "libtest-odd-file-system.so"), "ODD_SECTORS": "1"}
-        with mock.patch.dict(os.environ, odd), cluster(self.dir):
+        with self.unreadable(bad), cluster(self.dir):
             self.use(f"assert block.read(0, {1000 * PAGE}) == {pages}")
         self.assertEqual(list(self.dir.glob("*/data/*.damaged")), [])
+
+    def test_a_page_that_no_keeper_can_read_at_two_starts_is_back_once_the_errors_pass(self) -> None:
+        with cluster(self.dir, 5, "4M"):
+            self.use(f"block.write({OFFSET - 8 * PAGE}, os.urandom({8 * PAGE}) + {DATA})")
+        bad = {log: range(at // PAGE - 5, at // PAGE + 2) for log, at in self.copies()}
+        with self.unreadable(bad):
+            for _ in range(2):
+                self.start_until_three_are_troubled()
+        with cluster(self.dir):
+            self.use(f"assert block.read({OFFSET}, {PAGE}) == {DATA}")
+
+    def test_no_log_is_set_aside_while_what_could_mend_it_cannot_be_read(self) -> None:
+        with cluster(self.dir, 5, "4M"):
+            self.use(f"block.write({OFFSET}, {DATA})")
+        self.flip([(log.with_name("witness"), 0) for log in self.logs], 16)
+        with self.unreadable({log.with_name("parity"): range(64) for log in self.logs}):
+            self.start_until_three_are_troubled()
+        with cluster(self.dir):
+            self.use(f"assert block.read({OFFSET}, {PAGE}) == {DATA}")
 
     def test_one_hole_over_the_ring_and_frames_that_the_outline_lacks_costs_no_log(self) -> None:
         with cluster(self.dir, 5, "4M"):

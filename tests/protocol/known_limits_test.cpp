@@ -66,6 +66,41 @@ TEST(KnownLimits, AfterAPowerCutAnyThreeOtherHostsMayBeTheOnlyOnesThatKnowOfThei
   EXPECT_EQ(story.read(first[0], 20s), 8U);
 }
 
+/// The steward, a keeper and the newcomer are cut off from the other three as that message goes out. Gives
+/// one host of the new set's side, and one of the old set's.
+template <class Step>
+std::pair<NodeId, NodeId> split_a_replacement(Story& story) {
+  const std::vector<NodeId> keepers = story.keepers();
+  const std::set side{keepers[0], keepers[1], story.bystanders()[0]};
+  EXPECT_TRUE(story.write(keepers[0], 7));
+  story.wait(100ms);
+  story.lose([side, split = false](NodeId from, NodeId to, const Batch& batch) mutable {
+    split = split || carries<Step>(batch);
+    return split && side.contains(from) != side.contains(to);
+  });
+  story.cluster().retire(keepers[4]);
+  story.wait(8s);
+  return {keepers[1], keepers[2]};
+}
+
+TEST(KnownLimits, ThreeOfTheNewSetWaitBecauseThreeOfTheOldMayBeServing) {
+  Story story{6};
+  const auto [in_new, in_old] = split_a_replacement<msg::Accept>(story);
+  ASSERT_TRUE(story.write(in_old, 8, 10s));
+  EXPECT_EQ(story.read(in_new, 20s), std::nullopt);
+  story.lose_nothing();
+  EXPECT_EQ(story.read(in_new, 20s), 8U);
+}
+
+TEST(KnownLimits, ThreeOfTheOldSetWaitBecauseThreeOfTheNewMayBeServing) {
+  Story story{6};
+  const auto [in_new, in_old] = split_a_replacement<msg::Open>(story);
+  ASSERT_TRUE(story.write(in_new, 8, 10s));
+  EXPECT_EQ(story.read(in_old, 20s), std::nullopt);
+  story.lose_nothing();
+  EXPECT_EQ(story.read(in_old, 20s), 8U);
+}
+
 TEST(KnownLimits, ACheckpointDoesWithoutAnUnusedShard) {
   Story story{20, 1, 2};
   const std::vector<NodeId> unused = [&] {

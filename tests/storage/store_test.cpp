@@ -576,6 +576,13 @@ TEST_F(InFolder, AFolderThatCannotBeReadIsLeftForTheNextStart) {
   expect_samples();
 }
 
+TEST_F(InFolder, AnIdentityThatCannotBeReadIsLikeADamagedOne) {
+  write_samples();
+  fs::remove(folder / "identity");
+  fs::create_symlink("/proc/self/mem", folder / "identity");
+  expect_samples_in(start());
+}
+
 TEST_P(EachFile, ItsLossIsNoticed) {
   write_samples();
   fs::remove(folder / GetParam());

@@ -6,7 +6,7 @@
 
 **Cause.** It timed syncs there with no limit.
 
-**Fix.** Each disk is checked by a child process, which is given 10 s. A thread would not do: one that waits for a frozen file system keeps its process from exiting.
+**Fix.** Each disk is checked by a child process, which is given 10 s. So is the way to each node's data, since a hung server answers not even `stat`. A thread would not do: one that waits for a frozen file system keeps its process from exiting.
 
 **Test.** `folders`: `test_doctor_names_a_disk_that_hangs`.
 
