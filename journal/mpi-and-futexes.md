@@ -24,7 +24,7 @@ largest extent, with its cluster's folder and its socket. A write is saved befor
 `fdsm_sync` would not cover stores that another node holds.
 
 POSIX AIO on a file completes at once. Real asynchrony would need a copy of libc's queue, since `aio_suspend` knows only libc's.
-On an overloaded machine, a program that had used POSIX AIO once ended with no message when it and its node were paused. 1,200 repeats did not show it, and the cause is unknown.
+On an overloaded machine, a program that had used POSIX AIO once ended with no message when it and its node were paused. 1,200 repeats did not show it, nor did [1,200 more](runs/library.md), and the cause is unknown.
 
 ## Futexes
 

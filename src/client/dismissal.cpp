@@ -69,7 +69,8 @@ void on_ending_signal(int signal, siginfo_t* info, void* /*context*/) {
   if (struct sigaction now{}; ::sigaction(signal, nullptr, &now) != 0 || now.sa_sigaction != on_ending_signal)
     return;
   Farewell* const farewell = own_farewell();
-  const pid_t sender = info->si_code == SI_USER ? info->si_pid : 0;
+  const bool has_sender = info->si_code == SI_USER || info->si_code == SI_QUEUE || info->si_code == SI_TKILL;
+  const pid_t sender = has_sender ? info->si_pid : 0;
   if (farewell != nullptr && info->si_pid != ::getpid()) {
     farewell->dismissed = sender != 0 && (sender == ::getppid() || ::getpgid(sender) == ::getpgrp());
     farewell->was_signalled = true;

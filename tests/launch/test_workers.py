@@ -92,7 +92,8 @@ class Workers(Wrapped):
     def test_also_through_a_pidfd_or_with_a_signal_that_they_pass_on_to_themselves(self):
         strike = "by_pidfd = lambda pid, how: signal.pidfd_send_signal(os.pidfd_open(pid), how)\n"
         strike += "signal.signal(1, lambda *_: (signal.signal(1, signal.SIG_DFL), signal.raise_signal(1)))\n"
-        strike += "for kill, how in (by_pidfd, 15), (os.kill, 1):\n"
+        strike += "queued = lambda pid, how: ctypes.CDLL(None).sigqueue(pid, how, None)\n"
+        strike += "for kill, how in (by_pidfd, 15), (queued, 15), (os.kill, 1):\n"
         strike += "  cells[3] = 0\n"
         strike += "  if (child := os.fork()) == 0: cells[3] = 1; [time.sleep(0.01) for _ in range(60000)]\n"
         strike += "  while not cells[3]: time.sleep(0.01)\n"

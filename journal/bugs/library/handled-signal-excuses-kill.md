@@ -8,6 +8,8 @@
 
 **Fix.** The library notes a fatal signal that a process sends itself by `raise` or `kill`. So a silent end is a dismissal only if the signal had its default action when it was sent. For a group, the sender looks at each member. `Endings::was_dismissed` has the whole rule.
 
+A rerun of the older cases then showed that a parent's `sigqueue` still counted as from outside. The worker now takes the sender from that too, and from `tgkill`.
+
 **Test.** `launch.workers` and `launch.workers_old_kernel`.
 
 **Cost.** Before Linux 6.15, a handler that passes its signal on in any other way counts as killed. A signal to a group reads `/proc`.
