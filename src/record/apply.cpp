@@ -188,9 +188,9 @@ void lose_attempt(JobRecord& record, const Loss& loss) {
   if (record.move == Stop::saved) return restart(record, record.reason.get());
   if (record.attempts != 0) {
     // Hosts that fail together are found in turn, so a loss that leaves fewer than ever is part of the last.
-    const auto usable = static_cast<std::uint16_t>(record.usable.count());
-    if (record.stalls == 0 || usable < record.fewest_usable) {
-      record.fewest_usable = usable;
+    const auto hosts = static_cast<std::uint16_t>(record.launchers.count());
+    if (record.stalls == 0 || hosts < record.fewest_hosts) {
+      record.fewest_hosts = hosts;
       record.stalls -= std::min(record.stalls, 1U);
     }
     if (const std::string bar = bar_to_restart(record, loss.most_stalls); !bar.empty())

@@ -168,13 +168,13 @@ struct JobRecord {
   std::uint32_t homes = 0;  ///< How many nodes the cluster had when it began.
   HostRuns host_runs{};     ///< Which of those share a machine. See placement.h.
   std::uint32_t attempts = 0;
-  std::uint32_t stalls = 0;         ///< Restarts since the last checkpoint.
-  std::uint16_t fewest_usable = 0;  ///< Nodes, at any of those.
-  bool fresh = false;               ///< It erases the block when its job starts.
-  bool begun = false;               ///< Its job has started. Until then it has changed nothing that lasts.
-  bool unlaunched = false;          ///< The ranks were started by another program, such as mpirun.
-  bool strict = false;              ///< Its job saves each store before another node sees it.
-  bool after_loss = false;          ///< The last attempt was ended by a failure, and not to spread the ranks.
+  std::uint32_t stalls = 0;        ///< Restarts since the last checkpoint.
+  std::uint16_t fewest_hosts = 0;  ///< At any of those.
+  bool fresh = false;              ///< It erases the block when its job starts.
+  bool begun = false;              ///< Its job has started. Until then it has changed nothing that lasts.
+  bool unlaunched = false;         ///< The ranks were started by another program, such as mpirun.
+  bool strict = false;             ///< Its job saves each store before another node sees it.
+  bool after_loss = false;         ///< The last attempt was ended by a failure, and not to spread the ranks.
   /// One more than a rank of the last attempt that has exited with zero and never attached, or zero.
   std::uint32_t unattached = 0;
   Stop stop = Stop::none;  ///< For good. Once it is saved, the run has `stopped_status`, however it ends.
