@@ -266,6 +266,17 @@ class Variables(ScriptTest):
             ranks=1,
         )
 
+    def test_a_blank_buffer_at_the_old_address_gets_the_saved_value(self):
+        self.job(
+            """
+            with fdsm.attach() as first:
+                first.protect("u", u := numpy.ones(9)); first.restore(); u += 1; first.checkpoint(1)
+            u[:] = 0; block.protect("u", u)
+            assert all(u == 2)
+            """,
+            ranks=1,
+        )
+
     def test_nor_one_that_was_protected_only_after_the_restore(self):
         code = """
             block.restore(); u = numpy.zeros(9)

@@ -14,5 +14,6 @@
   **All that was undone, since each guess changed some right program.** One refusal is left: of a name that was protected before the restore, at the
   same address, with neither its first nor its saved values. The manual asks for first values before such a call. The rest is the known issue `new-
   handle-rolls-back`.
+  A third tester showed it refusing a new buffer at the old address, so memory that has been freed, or is blank, is let off.
 - **Test:** `Variables.test_a_new_handle_or_a_child_does_not_roll_a_live_variable_back`.
 - **Cost:** Two digests of the variable in such a call.

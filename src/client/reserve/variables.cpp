@@ -143,6 +143,8 @@ Checked<void> Variables::note_missing(const RankStore& store, const std::string&
 Checked<void> Variables::check_not_live(const std::string& name, const Variable& variable) const {
   if (!left_.contains(name)) return {};
   const History& left = left_.at(name);
+  // A new buffer may have got the old one's address.
+  if (left.watch->freed() || Reserve::checksum_of(0, variable.memory) == 0) return {};
   if (!left.is_early || variable.memory.data() != left.memory.data() ||
       variable.first_digest == left.first_digest ||
       (left.last_copy &&

@@ -65,6 +65,7 @@ class Variables {
  private:
   /// What outlasts its handle.
   struct History : Given {
+    std::shared_ptr<FreeWatch> watch;
     std::uint64_t first_digest = 0;  ///< Of its bytes before anything was put back.
     std::uint64_t digest_put_back = 0;
     bool follows_another = false;  ///< Under the same name.
@@ -73,10 +74,9 @@ class Variables {
     std::optional<RankStore::Entry> last_copy;  ///< That this process has made or put back.
   };
   struct Variable : History {
-    explicit Variable(const History& history)
-        : History(history), watch(std::make_shared<FreeWatch>(memory)) {}
-
-    std::shared_ptr<FreeWatch> watch;
+    explicit Variable(const History& history) : History(history) {
+      watch = std::make_shared<FreeWatch>(memory);
+    }
   };
   using Named = std::map<std::string, Variable>;
   /// A value that the last checkpoint has as it was when its protection ended. The next protection of that
