@@ -342,6 +342,21 @@ class Room(ScriptTest):
             size="4M",
         )
 
+    def test_it_does_even_if_that_one_always_asks_first(self):
+        self.job(
+            """
+            block.restore()
+            for step in range(1, 5):
+                for is_large in True, False:
+                    if is_large == (rank == step % 3):
+                        block.unprotect("u"); block.protect("u", bytearray(1_400_000 if is_large else 30_000))
+                    block.barrier()
+                block.checkpoint(step)
+            """,
+            ranks=3,
+            size="4M",
+        )
+
     def test_a_program_with_offsets_of_its_own_keeps_its_bytes(self):
         self.job(
             """

@@ -70,6 +70,7 @@ Checked<Edition::Parts> Edition::merge_with(const RankStore& store) {
   if (saved == nullptr) return Parts{};
   std::vector<StoredPart> stored(saved->bytes / sizeof(StoredPart));
   ARRAYS_TRY(store.get(*saved, stored.data()));
+  while (stored.size() > 1 && stored.back() == StoredPart{}) stored.pop_back();
   Parts merged = parts_;
   bool has_changed = false;
   for (const auto& [name, digest] : stored)
@@ -93,6 +94,9 @@ Checked<std::uint8_t> Edition::take(RankStore& store, std::uint64_t step) {
   const auto number = static_cast<std::uint8_t>((*parts)[number_key]);
   std::vector<StoredPart> stored;
   for (const auto& [name, digest] : *parts) stored.push_back({name, digest});
+  // In the rest of a variable's last page, it would keep that page from going to another rank with the
+  // others.
+  stored.resize(arrays::whole_pages(std::span{stored}.size_bytes()) / sizeof(StoredPart));
   ARRAYS_TRY(store.make_room(std::array{RankStore::Wish{entry_name, std::span{stored}.size_bytes()}}));
   return store.put(entry_name, stored.data(), step).map([&] { return number; });
 }
