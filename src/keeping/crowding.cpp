@@ -1,7 +1,7 @@
 #include "keeping/crowding.h"
 
 #include <algorithm>
-#include <set>
+#include <map>
 
 namespace fdsm {
 
@@ -30,14 +30,23 @@ Crowding least_crowding(std::vector<Host> hosts) {
   return crowding(chosen);
 }
 
-// Two machines can fail and be replaced, or one of four.
+// The least with which any two machines can fail and be replaced, or one if there never were five.
 std::size_t most_seats_a_machine(std::span<const Host> founders) {
-  std::set<std::uint32_t> machines;
-  for (const Host& host : founders) {
-    if (!host.retired && !host.lost) machines.insert(host.machine);
+  std::map<std::uint32_t, std::size_t> machines;
+  for (const Host& host : founders) machines[host.machine] += host.retired || host.lost ? 0 : 1;
+  std::vector<std::size_t> sizes;
+  sizes.reserve(machines.size());
+  for (const auto& [machine, nodes] : machines) sizes.push_back(nodes);
+  std::ranges::sort(sizes, std::greater{});
+  const bool five = sizes.size() >= keeper_count;
+  // Four that are left need outlast only one loss. This allows for that, and never lowers the bound.
+  if (five && sizes[3] != 0) sizes[4] = std::max<std::size_t>(sizes[4], 1);
+  for (std::size_t most = 1; most < quorum; ++most) {
+    std::size_t seats = 0;
+    for (const std::size_t nodes : std::span{sizes}.subspan(five ? 2 : 1)) seats += std::min(nodes, most);
+    if (seats >= keeper_count) return most;
   }
-  if (machines.size() >= keeper_count + 2) return 1;
-  return machines.size() > quorum ? 2 : keeper_count;
+  return keeper_count;  // No other bound would shorten a start.
 }
 
 }  // namespace fdsm

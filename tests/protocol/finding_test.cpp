@@ -220,7 +220,15 @@ TEST(Finding, DeadMachinesOfThreeNodesEachHoldUpNoStartOnceTheyAreReplaced) {
   }
 }
 
-// The story above is safe only because of this.
+TEST(Finding, ALargeMachineAmongSmallOnesIsReplacedToo) {
+  std::vector<Host> founders;
+  for (const std::uint32_t machine : {0, 0, 0, 0, 1, 1, 1, 1, 2, 3}) founders.push_back({machine, machine});
+  Story story{founders, 1, 1};
+  crash_machine(story, 1);
+  EXPECT_TRUE(story.becomes_whole(NodeId{0}));
+}
+
+// A start that passes over whole machines is safe only because of this.
 TEST(Finding, TwoMachinesOfSevenNeverHoldThreeSeats) {
   Story story{21, 1, 1, 3};
   const auto machine_of = [&](NodeId node) { return story.cluster().hosts()[raw(node)].machine; };
