@@ -27,7 +27,8 @@ bool keep_until_relieved(Supervisor& supervisor, Duration patience) {
   std::uint64_t known_visits = supervisor.situation().adopted.any() ? visits_to(site) : 0;
   say("{} is retired, so it takes no ranks. Its nodes run until their pages have moved", site.address());
   Link link{supervisor};
-  for (Time deadline = boot_time() + patience; boot_time() < deadline;) {
+  Time out_of_patience = boot_time() + patience;
+  for (Time deadline = out_of_patience; boot_time() < deadline;) {
     const std::uint64_t seen = supervisor.wakeup().count();
     const Situation now = supervisor.situation();
     if (now.stop_signal != 0 || !now.failure.empty()) return false;
@@ -35,8 +36,14 @@ bool keep_until_relieved(Supervisor& supervisor, Duration patience) {
     const Answer answer = node != nullptr ? node->call(call::Survey{}, call_timeout_for(config)) : Answer{};
     if (const auto* health = std::get_if<Health>(&answer.report)) {
       if (is_healthy(*health)) return true;
-      if (health->serving == health->shards) deadline = boot_time() + grace;
+      if (health->serving == health->shards) {
+        deadline = boot_time() + grace;
+        out_of_patience = boot_time() + patience;
+      }
     }
+    // On busy hosts some shard stands still for as long as seats are moving, and they need this one.
+    if (boot_time() + grace / 2 > deadline && !reports_from(site, working_hosts(config)).empty())
+      deadline = std::max(deadline, std::min(out_of_patience, boot_time() + grace));
     // The others may have come and gone between two looks.
     if (const std::uint64_t visits = visits_to(site);
         visits >= known_visits + quorum && reports_from(site, working_hosts(config)).empty()) {
