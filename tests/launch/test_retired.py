@@ -39,27 +39,6 @@ class Retired(HostsTest):
         self.assertIn("no longer needs", hosts.pop().finish()[1])
         self.finish(*hosts, late)
 
-    def test_a_retired_host_stays_while_the_others_run_although_some_shards_wait(self) -> None:
-        self.list_hosts(6)
-        hosts = [self.launch(host, 1, "--give-up-after", "200s") for host in range(6)]
-        hosts[0].await_line("passed")
-        run(FDSM, "status", "--dir", self.dir, "--wait", 60)
-
-        def pause(node: int) -> None:
-            os.kill(pid := node_pid(self.dir, node), signal.SIGSTOP)
-            self.addCleanup(subprocess.run, ["sh", "-c", f"kill -CONT {pid}"])
-
-        hosts[5].process.kill()
-        hosts[5].finish()
-        pause(4)  # So too few are left to take its seats.
-        run(FDSM, "cluster", "retire", 5, "--dir", self.dir)
-        retired = self.launch(5, 1, "--give-up-after", "200s")
-        retired.await_line("is retired")
-        self.assertRaises(subprocess.TimeoutExpired, retired.process.wait, 4)
-        for node in 1, 2, 3:
-            pause(node)
-        self.assertRaises(subprocess.TimeoutExpired, retired.process.wait, 20)
-
     def test_three_retired_hosts_do_not_stay_for_each_other(self) -> None:
         self.list_hosts(8)
         hosts = [self.launch(host, 2) for host in range(8)]
@@ -87,6 +66,31 @@ class Retired(HostsTest):
             note.unlink()
         retired.process.send_signal(signal.SIGCONT)
         retired.process.wait(25)
+
+
+class Needed(HostsTest):
+    shared = True
+
+    def test_a_retired_host_stays_while_the_others_run_although_some_shards_wait(self) -> None:
+        self.list_hosts(6)
+        hosts = [self.launch(host, 1, "--give-up-after", "200s") for host in range(6)]
+        hosts[0].await_line("passed")
+        run(FDSM, "status", "--dir", self.dir, "--wait", 60)
+
+        def pause(node: int) -> None:
+            os.kill(pid := node_pid(self.dir, node), signal.SIGSTOP)
+            self.addCleanup(subprocess.run, ["sh", "-c", f"kill -CONT {pid}"])
+
+        hosts[5].process.kill()
+        hosts[5].finish()
+        pause(4)  # So too few are left to take its seats.
+        run(FDSM, "cluster", "retire", 5, "--dir", self.dir)
+        retired = self.launch(5, 1, "--give-up-after", "200s")
+        retired.await_line("is retired")
+        self.assertRaises(subprocess.TimeoutExpired, retired.process.wait, 4)
+        for node in 1, 2, 3:
+            pause(node)
+        self.assertRaises(subprocess.TimeoutExpired, retired.process.wait, 20)
 
 
 if __name__ == "__main__":
