@@ -12,5 +12,5 @@ These ran on four cores of a swamped machine. The code was fb21f490 with the nex
 | Seven folders of format 6 with 16 MiB, written by 0ceac85 | They open whole |
 | 22 starts while three reads in four fail | 3 of 3 lost nothing, and set no log aside |
 | 1,100 writes each on ext4 and XFS, while other processes read and mapped the logs, at 6ba6edc5's storage code | Right after a new mount, with no damage reported. So no write-back of the ring's cache covered frames, on Linux 7.3 |
-| 20,000 fresh seeds before 6ba6edc5, and 1,300 of `--weather wear` on 6 to 16 hosts | None failed |
+| 20,000 fresh seeds before 6ba6edc5, 20,000 more for that bound, and 1,300 of `--weather wear` on 6 to 16 hosts | None failed |
 | Starts of 120 and 250 nodes, and of 200 on one core | None said that pages lacked keepers, as [1,000 nodes](four-hundred-again.md) did |

@@ -101,6 +101,16 @@ TEST(KnownLimits, ThreeOfTheOldSetWaitBecauseThreeOfTheNewMayBeServing) {
   EXPECT_EQ(story.read(in_old, 20s), 8U);
 }
 
+TEST(KnownLimits, ASurveyDoesNotCallKeepersMissingThatAreOnlyBusy) {
+  Story story{6};
+  const std::vector<NodeId> keepers = story.keepers();
+  for (const NodeId keeper : std::span{keepers}.last(3)) {
+    story.host(keeper).starve();
+    story.cluster().world().after(Story::lease / 2, [&story, keeper] { story.host(keeper).resume(); });
+  }
+  KNOWN_ISSUE("busy-keepers-called-missing", story.survey(keepers[0]).value().missing.empty());
+}
+
 TEST(KnownLimits, ACheckpointDoesWithoutAnUnusedShard) {
   Story story{20, 1, 2};
   const std::vector<NodeId> unused = [&] {
