@@ -83,6 +83,12 @@ class Multiprocessing(UserTest):
             queue.put(array)
             return queue.get(timeout=60)
 
+        part = sent(field)
+        chosen = part[part > 0]
+        chosen -= 1
+        self.assertEqual(list(chosen), [2, 2])
+        self.assertRaises(fdsm.Invalid, part[:1].__setitem__, 0, 1)
+
         for view in field.view(Field), np.ma.masked_less(field, 0, copy=False), np.frombuffer(field), field:
             copy = sent(view)
             self.assertIsInstance(copy, type(view))

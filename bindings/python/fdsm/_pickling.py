@@ -16,6 +16,10 @@ from ._errors import Invalid
 class CopyOfView(np.ndarray):  # type: ignore[type-arg]
     """Says why it cannot be changed. What is computed from it is a plain array."""
 
+    def __getitem__(self, index: Any) -> Any:
+        part = np.asarray(self)[index]
+        return part.view(CopyOfView) if isinstance(part, np.ndarray) and not part.flags.writeable else part
+
     def __setitem__(self, index: Any, value: Any) -> None:
         _refuse_store(self)
         np.asarray(self)[index] = value
