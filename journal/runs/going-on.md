@@ -48,6 +48,6 @@ A first try, with 150 steps, ran out of its time limit while it was still steppi
 | A killed loader mixes two copies | Fixed before. Its new test fails on 0.3.0 |
 | Renamed hosts, a leader without `--archive`, a rotten last copy, a cluster in memory, a stale folder with two host files | Fixed before. Their tests pass |
 | A stale folder, with an archive that has no copy | Refused, rightly |
-| Two submissions give `--fresh` for one folder, and the first is requeued | `fdsm batch` refuses. `fdsm run` erases the second's work, since the record remembers one batch job. That is open, as `two-submissions-erase-in-turn`, and no fix was built. A note for each batch job would close it |
+| Two submissions give `--fresh` for one folder, and the first is requeued | `fdsm batch` refuses. In `fdsm run` it was [a bug](../bugs/archive/two-submissions-erase-in-turn.md), fixed after the runs above. The 116 runs and the model were then repeated, and passed |
 | A dump to a symbolic link | It replaces the link, so the name gives the new dump. The manual says so |
 | A last copy that outlasts `--stop-before`, and a stop that its leader dies with | Not tried. Neither would lose a checkpoint |

@@ -156,6 +156,12 @@ Result<> check_none_is_hidden(const JobRecord& record, const Order& order) {
 Choice choose_start(const JobRecord& record, const Order& order, Look look) {
   const ArchiveFindings& found = order.archived;
   if (!found.rival.empty()) return fail(found.rival);
+  if (erases(record, order) && order.batch_job.has_run_here &&
+      record.erasures.batch_job != order.batch_job.id && holds_work(record)) {
+    return fail(
+        "another submission has used this folder since this batch job's last start, and --fresh would erase "
+        "its work. Submit this one anew, with a --dir of its own");
+  }
   if (found.newest) return choose_beside(*found.newest, record, order, look);
   FDSM_TRY(check_none_is_hidden(record, order));
   // Until then a host objects instead. Were it to leave, hosts that know less would start without it.

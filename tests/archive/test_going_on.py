@@ -574,6 +574,13 @@ class Notes(OnHosts):
             self.assert_turned_away("several runs", *line, **slurm, SLURM_RESTART_COUNT=1)
             self.assert_adds(100, *line, archive=False, SLURM_JOB_ID=9)
 
+    def test_a_requeued_fresh_does_not_erase_the_work_of_a_later_submission(self):
+        for job in 7, 8:
+            self.assert_adds(job, "first", 1, "--fresh", archive=False, SLURM_JOB_ID=job, ADD=job)
+        requeued = {"archive": False, "SLURM_RESTART_COUNT": 1}
+        self.assert_turned_away("another submission", "first", 1, "--fresh", SLURM_JOB_ID=7, **requeued)
+        self.assert_adds(8, "first", 1, "--fresh", SLURM_JOB_ID=8, **requeued)
+
     def test_a_host_that_sees_a_copy_keeps_the_first_from_starting_over(self):
         self.assert_adds(1, "first", 1)
         self.list_only([0, 1], 3)
@@ -592,14 +599,6 @@ class Notes(OnHosts):
 
 
 class Open(OnHosts):
-    def test_a_requeued_fresh_does_not_erase_the_work_of_a_later_submission(self):
-        for job in 7, 8:
-            self.assert_adds(1, "first", 1, "--fresh", archive=False, SLURM_JOB_ID=job)
-        requeued = self.adder("first", 1, "--fresh", archive=False, SLURM_JOB_ID=7, SLURM_RESTART_COUNT=1)
-        output = requeued.finish()[1]
-        with known_issue("two-submissions-erase-in-turn"):
-            self.assertNotIn("begins 0", output)
-
     def test_blank_hosts_that_share_nothing_with_the_last_do_not_start_over(self):
         self.assertIn("total 1", self.output_on([0, 1], 1, slots=3, archive=False))
         for note in self.folder.glob(".fdsm-*"):

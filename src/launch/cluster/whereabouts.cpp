@@ -61,7 +61,7 @@ struct Visitors {
 
 /// The last job that a batch job has run with one command and folder.
 struct Series {
-  std::uint64_t batch_job = 0;
+  std::uint64_t cluster = 0;  ///< Zero if it has run none.
   std::uint32_t requeues = 0;
   std::uint64_t job_id = 0;
   bool several = false;  ///< One of its starts has run another.
@@ -69,17 +69,17 @@ struct Series {
 
   static Series from(const fs::path& file) {
     Series found;
-    std::istringstream{read_note(file)} >> found.batch_job >> found.requeues >> found.job_id >> found.several;
+    std::istringstream{read_note(file)} >> found.cluster >> found.requeues >> found.job_id >> found.several;
     return found;
   }
 };
 
-void note_in_series(const fs::path& note, const BatchJob& batch, std::uint64_t job_id) {
+void note_in_series(const fs::path& note, std::uint32_t requeues, const job::JobRecord& record) {
   const Series last = Series::from(note);
-  const bool another = last.requeues == batch.requeues && last.job_id != job_id;
-  const Series now{batch.id, batch.requeues, job_id, last.batch_job == batch.id && (last.several || another)};
+  const bool another = last.cluster != 0 && last.requeues == requeues && last.job_id != record.job_id;
+  const Series now{record.cluster, requeues, record.job_id, last.several || another};
   if (now != last)
-    write_note(note, fmt::format("{} {} {} {:d}\n", batch.id, batch.requeues, job_id, now.several));
+    write_note(note, fmt::format("{} {} {} {:d}\n", now.cluster, requeues, now.job_id, now.several));
 }
 
 std::string name_of_job(const Order& order, const std::string& index) {
@@ -121,7 +121,7 @@ std::string Whereabouts::text_of_hosts_notes(const Site& site) const {
 
 void Whereabouts::note_hosts(const Site& site, const job::JobRecord& record) const {
   if (place_.empty()) return;
-  if (order_.batch_job.id != 0) note_in_series(series_note(site), order_.batch_job, record.job_id);
+  if (order_.batch_job.id != 0) note_in_series(series_note(site), order_.batch_job.requeues, record);
   const bool on_own_disks = site.config.durability == Durability::disk && !is_shared(site);
   const std::string text = text_of_hosts_notes(site);
   for (const std::string& index : indices_) {
@@ -151,8 +151,9 @@ void Whereabouts::tell(const Site& site, Order& order) const {
   order.later_run = later_run(site, digest_of(order_.command));
   order.later_job = later_run(site, any_command);
   const Series series = Series::from(series_note(site));
-  order.batch_job.made_series =
-      series.several && series.batch_job == order.batch_job.id && series.requeues != order.batch_job.requeues;
+  if (order.batch_job.requeues == 0 || series.requeues == order.batch_job.requeues) return;
+  order.batch_job.made_series = series.several;
+  order.batch_job.has_run_here = series.cluster == site.config.id;
 }
 
 std::string Whereabouts::later_run(const Site& site, std::uint64_t command) const {

@@ -68,7 +68,7 @@ class Whereabouts {
   /// As LastRun names them.
   [[nodiscard]] std::string hosts_of(const Site& site) const;
   [[nodiscard]] Path series_note(const Site& site) const {
-    return path_of("series", digest_of({job_, site.path_on_any_host()}));
+    return path_of("series", digest_of({job_, site.path_on_any_host(), std::to_string(order_.batch_job.id)}));
   }
   [[nodiscard]] Path end_note(const Site& site) const { return path_of("finished", site.config.id); }
   [[nodiscard]] Path visitors_note() const { return place_ / ".fdsm-visitors"; }
