@@ -86,6 +86,23 @@ class Cuts(ModelTest):
             self.job(("env", f"SAVED={saved}", "UNSAVED=", *ONE_STEP), "--resume", folder=folder)
         self.assertEqual(self.text("out/log"), "abcab")
 
+    def test_a_ranks_next_program_goes_on_after_the_log_has_been_put_away(self):
+        model = python("""
+            block.keep_file("log"); step = block.restore() + 1
+            append("log", str(step)), block.checkpoint(step), block.close()
+            """)
+        self.job(("sh", "-c", '"$@" && mv log first && "$@"', "sh", *model))
+        self.assertEqual((self.text("first"), self.text()), ("1", "2"))
+
+    def test_a_name_is_kept_again_whose_log_was_put_away_between_a_restart_and_a_checkpoint(self):
+        self.job(python("""
+            if block.restore() == 0:
+                block.keep_file("log"), append("log", "1"), block.checkpoint(1), die_once()
+            os.rename("log", "first"), block.checkpoint(2)
+            block.keep_file("log"), append("log", "3"), block.checkpoint(3)
+            """))
+        self.assertEqual((self.text("first"), self.text()), ("1", "3"))
+
     def test_a_restart_that_would_rename_a_new_file_onto_the_saved_one_is_refused_until_that_is_back(self):
         code = python("""
             def write(step):

@@ -35,6 +35,20 @@ class KnownIssues(ModelTest):
         with known_issue("hdf5-killed-in-a-write"):
             self.assertIn("it has 7", output)
 
+    def test_a_ranks_hdf5_file_does_not_go_back_past_another_programs_checkpoint(self):
+        output = self.job(python("""
+            import h5py, subprocess
+            if block.restore() == 0:
+                h5py.File("out", "w")["x"] = [0]; block.checkpoint(1), block.close()
+                cells = h5py.File("out", "a")["x"]
+                cells[0] = 7; cells.flush()
+                saver = "import fdsm; b = fdsm.attach(); b.restore(), b.checkpoint(2), b.close()"
+                subprocess.run([sys.executable, "-c", saver], check=True), os.kill(os.getpid(), 9)
+            print("it has", h5py.File("out", "a")["x"][0])
+            """))
+        with known_issue("hdf5-undone-past-checkpoint"):
+            self.assertIn("it has 7", output)
+
     def test_a_log_that_a_slow_pipeline_writes_has_each_step_once_or_is_refused(self):
         model = python("block.keep_file('log'); count_to_six(block.restore(), lambda x: print(x, flush=1))")
         pipeline = "sh", "-c", '"$@" | { all=$(cat); echo $all >> log; }', "sh"

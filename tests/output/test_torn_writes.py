@@ -213,13 +213,43 @@ class TornWrites(ModelTest):
             assert h5py.File("out/x", "a")["x"][0] == 7
             """)
 
+    def test_what_a_driver_has_written_before_its_programs_checkpoint_stays(self):
+        self.model("""
+            import h5py, subprocess
+            step = block.restore(); block.close()
+            if step == 0:
+                h5py.File("out/x", "w")["x"] = [0]
+                cells = h5py.File("out/x", "a")["x"]
+                cells[0] = 7; cells.flush()
+                saver = "import fdsm; b = fdsm.attach(); b.restore(), b.checkpoint(1), b.close()"
+                subprocess.run([sys.executable, "-c", saver], check=True), os.kill(os.getpid(), 9)
+            assert h5py.File("out/x", "a")["x"][0] == 7
+            """)
+
+    def test_a_workers_stores_are_not_synced_one_by_one(self):
+        output = self.model("""
+            import h5py
+            block.restore()
+            if os.fork() == 0:
+                h5py.File("out/x", "w").create_dataset("x", (100, 100), "f4", chunks=(10, 100))
+                with h5py.File("out/x", "a") as file:
+                    for row in range(100):
+                        file["x"][row] = row
+                os._exit(0)
+            assert os.wait()[1] == 0
+            """)
+        self.assertIn(output.count("synced /out/x"), range(1, 10))
+
     def test_a_job_that_goes_on_from_its_archive_mends_a_file_that_it_only_reads(self):
         code = """
             import h5py
             if block.restore() == 0:
-                h5py.File("out/x", "w")["x"] = [7] * 99999; block.checkpoint(1), sys.exit()
-            assert h5py.File("out/x")["x"][0] == 7
-            file = h5py.File("out/x", "a"); file["x"][:] = [0] * 99999; die_once()
+                h5py.File("out/x", "w").create_dataset("x", data=[7] * 99999, chunks=9999)
+                block.checkpoint(1), sys.exit()
+            assert set(h5py.File("out/x")["x"][:]) == {7}
+            if not os.path.exists("died"):
+                file = h5py.File("out/x", "a"); cells = file["x"]; cells[:] = [0] * 99999
+                append("died", ""); os.environ["TEAR"] = "5"; file.flush()
             """
         self.model(code, "--archive", "a")
         self.model(code, "--archive", "a", "--resume", "--max-restarts", 0, status=137)

@@ -134,6 +134,13 @@ class Writers(ModelTest):
                 self.assertEqual(job.finish()[0], 0, job.output)
             self.assertFalse((self.folder / "log").exists(), words)
 
+    def test_a_rank_that_has_opened_no_hdf5_file_may_close_its_descriptors_after_its_detach(self):
+        self.job(python("""
+            import h5py, time
+            block.restore(), block.checkpoint(1), block.close()
+            os.closerange(3, 1000), time.sleep(2.5)  # Two leases.
+            """), "--max-restarts", 0)
+
     def test_a_log_that_is_the_jobs_output_is_kept_unless_the_launcher_relays_it(self):
         model = python("block.keep_file('log'); count_to_six(block.restore(), lambda x: print(x, flush=1))")
         redirected = "sh", "-c", '"$@" > log', "sh"

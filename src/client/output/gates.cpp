@@ -37,12 +37,13 @@ enum class Role : std::uint8_t {
   opens_hdf5,
   flushes_hdf5,
   tidies_hdf5,
+  drops_hdf5_id,
   unsynchronises_streams,
 };
 
 struct Gate {
   std::uintptr_t function = 0;
-  std::uintptr_t helper = 0;  ///< The same library's call for a file's name.
+  std::uintptr_t helper = 0;  ///< The same library's call for a file's name, or for an id's type.
   Role role = Role::other;
 };
 
@@ -80,7 +81,7 @@ Role role_of(std::string_view name) {
                                                         {"nc_close", Role::ends_definitions},
                                                         {"nc_abort", Role::ends_definitions},
                                                         {"H5Fclose", Role::tidies_hdf5},
-                                                        {"H5Idec_ref", Role::tidies_hdf5},
+                                                        {"H5Idec_ref", Role::drops_hdf5_id},
                                                         {"H5Dflush", Role::tidies_hdf5},
                                                         {"H5Gflush", Role::tidies_hdf5},
                                                         {"H5Oflush", Role::tidies_hdf5},
@@ -134,6 +135,7 @@ long note_call(const Gate& gate, long first) {
     case Role::opens_hdf5:
     case Role::flushes_hdf5:
     case Role::tidies_hdf5:
+    case Role::drops_hdf5_id:
     case Role::opens_netcdf:
     case Role::awaits_requests:
     case Role::cancels_requests:
@@ -179,6 +181,12 @@ std::optional<flushing::Runtime> reopener(const Gate& gate, long flags) {
   return rewritten_files::note_flush(name.data()) ? 0 : -1;
 }
 
+/// h5py closes a file in this way, but also drops a dataset after each store.
+bool drops_file(const Gate& gate, long id) {
+  constexpr int file_type = 1;
+  return gate.role == Role::drops_hdf5_id && gate.helper != 0 && at<int(long)>(gate.helper)(id) == file_type;
+}
+
 void enter(int (*lock)(pthread_rwlock_t*)) {
   if (depth++ == 0) lock(&passage);
 }
@@ -217,7 +225,7 @@ extern "C" {
   if (gate.role == Role::opens_netcdf && (b & flushing::saved_at_close) == flushing::saved_at_close)
     b &= ~flushing::saved_at_close;
   std::optional<rewritten_files::Rearrangement> may_move_data;
-  if (gate.role == Role::flushes_hdf5 || gate.role == Role::tidies_hdf5 ||
+  if (gate.role == Role::flushes_hdf5 || gate.role == Role::tidies_hdf5 || drops_file(gate, a) ||
       (gate.role == Role::ends_definitions && is_redefined[slot_of(a)].exchange(false)))
     may_move_data.emplace();
   const long result = at<long(long, ...)>(gate.function)(note_call(gate, a), b, c, d, e, f, rest, x, y, z);
@@ -250,7 +258,8 @@ void* gate_to(const LoadedObject& library, std::string_view name, std::uintptr_t
   if (place == fdsm_gated.end()) return nullptr;
   if (place->function == 0) {
     const Role role = role_of(name);
-    const char* const helper = name.starts_with("H5") ? "H5Fget_name" : "nc_inq_path";
+    const char* const of_hdf5 = role == Role::drops_hdf5_id ? "H5Iget_type" : "H5Fget_name";
+    const char* const helper = name.starts_with("H5") ? of_hdf5 : "nc_inq_path";
     *place = {function, word(library.function(helper)), role};
   }
   return at<void>(word(fdsm_gates) + gate_bytes * static_cast<std::size_t>(place - fdsm_gated.begin()));

@@ -159,6 +159,7 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
       [&](FileNote& noted, std::optional<std::uint64_t> others_first) -> Checked<void> {
         const std::array<std::uint64_t, 3> restore{cluster_of(self), job.attempt, job.restore};
         const bool same_run = is_of_this_run(noted, self, job);
+        const bool is_restart = same_run && noted.restore[1] != job.attempt;
         if (std::exchange(noted.restore, restore) == restore) return {};
         const auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
         ARRAYS_TRY(file);
@@ -188,7 +189,7 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         ARRAYS_TRY(fits);
         // Nobody has chosen to go on without it, and the repeated step may rotate a new one onto the saved
         // text.
-        if (!*fits && !is_new && same_run && !records->empty()) {
+        if (!*fits && !is_new && is_restart && !records->empty() && records->front().step == job.step) {
           return arrays::refuse(
               path_.string() +
               " has been rotated, removed or replaced since the checkpoint, so steps "

@@ -15,13 +15,14 @@
 namespace fdsm::rewritten_files {
 namespace {
 
-constinit std::atomic<pid_t> stepper{0};
+constinit std::atomic<bool> has_steps{false};
+constinit std::atomic<pid_t> checkpointer{0};
 constinit std::atomic<bool> is_loaded{false};
 constinit thread_local int rearrangements = 0;
 constinit thread_local bool has_passing_undo = false;
 
 bool may_be_restarted() {
-  return stepper != 0 || job::Ticket::from_environment().value_or(job::Ticket{}).attempt > 1;
+  return has_steps || job::Ticket::from_environment().value_or(job::Ticket{}).attempt > 1;
 }
 
 bool has_at(int descriptor, off_t at, std::string_view signature) {
@@ -52,7 +53,7 @@ struct OpenFile {
     is_unsynced = true;
     if (undo || has_no_room_beside || !may_be_restarted()) return {};
     if (!format) format = signature_of(mark.fd());
-    const bool is_passing = format == Format::classic_netcdf || stepper != ::getpid();
+    const bool is_passing = format == Format::classic_netcdf || checkpointer != ::getpid();
     if (!format || (is_passing && rearrangements == 0)) return {};
     if (!mark.intact() || status_behind(mark.fd()).st_nlink == 0) return {};
     auto begun = UndoFile::begin(mark.fd(), !is_new);
@@ -256,7 +257,7 @@ bool has_library() { return is_loaded; }
 bool has_opened_any() { return newest != nullptr; }
 
 void note_steps() {
-  if (stepper.exchange(::getpid()) != 0 || !is_loaded) return;
+  if (has_steps.exchange(true) || !is_loaded) return;
   // Those that were opened before this library was loaded.
   flushing::for_each_open_file([](flushing::Inode, int descriptor) {
     if (const auto format = slot_of(descriptor) == nullptr ? signature_of(descriptor) : std::nullopt)
@@ -264,6 +265,11 @@ void note_steps() {
   });
   if (std::error_code ignored; job::Ticket::from_environment().value_or(job::Ticket{}).rank == 0)
     UndoFile::recover_folder(std::filesystem::current_path(ignored));
+}
+
+void note_checkpoint() {
+  checkpointer = ::getpid();
+  note_steps();
 }
 
 bool is_hdf5(int descriptor) {

@@ -15,6 +15,8 @@ enum class Format : std::uint8_t { classic_netcdf, hdf5 };
 void watch(const LoadedObject& object);
 /// At a restore or checkpoint. A program that makes neither is left alone.
 void note_steps();
+/// Likewise, and from now on this process's undo files last until a flush.
+void note_checkpoint();
 /// Whether the process has one of those libraries, and whether that has ever opened a file for writing.
 [[nodiscard]] bool has_library();
 [[nodiscard]] bool has_opened_any();

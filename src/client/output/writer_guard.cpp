@@ -17,6 +17,7 @@ struct State {
   std::optional<job::Ticket> ticket;
   bool sees_new_threads = false;
   bool is_relieved = false;
+  std::atomic<bool> keeps_file = false;
   Guard* guard = nullptr;
 };
 constinit State state;
@@ -52,6 +53,7 @@ Result<> begin_with(const NodeLink& link, const Result<bool>& sees_new_threads) 
 
 Result<> begin(const NodeLink& link) {
   const Result<bool> sees_new_threads = prepare_for_guard();
+  state.keeps_file = true;
   if (sees_new_threads) watch_unseen_failures();
   return begin_with(link, sees_new_threads);
 }
@@ -78,7 +80,7 @@ Relief::~Relief() {
 
 void outlive(const NodeLink& link) {
   const std::lock_guard lock{state.mutex};
-  if (state.link != &link) return;
+  if (state.link != &link || !(state.keeps_file || rewritten_files::has_opened_any())) return;
   Outcome outcome{};
   auto own = NodeLink::open(link.socket_path().c_str(), outcome, Timeout{}, NodeLink::Role::command);
   if (!own || !job::Participant{*own}.enter(state.ticket))

@@ -22,7 +22,7 @@ class Relief {
 };
 
 // Call one of these before any link is closed, in case the guard needs that one.
-/// The guard gets a link of its own, for which it waits for the node.
+/// If there has been a file to guard, the guard gets a link of its own, for which it waits for the node.
 void outlive(const NodeLink& link);
 /// For a detach that has failed, and may not wait any longer.
 void end_with(const NodeLink& link);
