@@ -60,6 +60,8 @@ class FakeDisk final : public Disk {
   void put_back(Backup backup);
   /// Puts back a copy that was made between formatting and the first start.
   void roll_back_to_formatting();
+  /// As after a snapshot of the whole disk is put back, which the store cannot tell from the original.
+  void feign_first_start() { first_start_ = true; }
   /// Nothing more becomes durable until it is wiped.
   void fail() { failed_ = true; }
   /// The bytes of that page's versions change. Returns their handles.

@@ -103,7 +103,11 @@ std::optional<Casualty> Attempt::prime_casualty(const std::vector<RankExit>& exi
     if (prime && prime->cause >= Cause::loss) break;
     // There may be hundreds like it, and each takes a connection.
     const bool alike = prime && (prime->cause == Cause::failure ? has_failed(end) : end.exit.killed());
-    if (!alike) keep_graver(prime, judge(end));
+    if (!alike) {
+      keep_graver(prime, judge(end));
+    } else if (prime->cause == Cause::bystander) {
+      keep_graver(prime, judge_running_rank(end.rank, report_on(end).value_or(RankReport{})));
+    }
   }
   return prime;
 }

@@ -581,6 +581,14 @@ class Notes(OnHosts):
         self.assert_turned_away("another submission", "first", 1, "--fresh", SLURM_JOB_ID=7, **requeued)
         self.assert_adds(8, "first", 1, "--fresh", SLURM_JOB_ID=8, **requeued)
 
+    def test_nor_should_a_sweep_that_was_first_requeued_between_its_runs(self):
+        slurm = {"archive": False, "SLURM_JOB_ID": 7}
+        self.assert_adds(1, "run", 1, "--continue", **slurm, STATUS=0)
+        shutil.rmtree("run")
+        self.assert_adds(100, "run", 1, **slurm, ADD=100, SLURM_RESTART_COUNT=1)
+        with known_issue("twice-requeued-sweep"):
+            self.assert_turned_away("several runs", "run", 1, "--continue", **slurm, SLURM_RESTART_COUNT=2)
+
     def test_a_host_that_sees_a_copy_keeps_the_first_from_starting_over(self):
         self.assert_adds(1, "first", 1)
         self.list_only([0, 1], 3)

@@ -129,6 +129,26 @@ print("total %d" % words[0])
         self.assert_a_write_is_not_undone()
         self.assert_refused(self.job(NEEDS_INPUT, "--resume"), "has been written since")
 
+    def test_nor_should_one_that_came_before_the_job_was_given_up(self):
+        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
+        self.assertEqual(self.job(NEEDS_INPUT, "--resume")[0], 4)
+        self.assert_done(self.dump("--restore"))
+        self.assert_done(self.outsider(f"block.fetch_add({FAR}, 1)"))
+        self.job(HALF_A_STEP, "--resume")
+        found = self.outsider(f"print(block.read({FAR}, 1)[0])")
+        self.assert_done(found)
+        with known_issue("resume-misses-write"):
+            self.assertEqual(int(found[1]), 1)
+
+    def test_a_half_step_that_was_kept_should_stay_until_the_program_restores(self):
+        code = "if os.path.exists('tried'): sys.exit(10 + int(words[0]))" + HALF_A_STEP
+        self.assertEqual(self.job(code)[0], 3)
+        self.assert_done(self.dump("--accept-loss"))
+        status, output = self.job(code, "--resume")
+        self.assertIn(status, (11, 12), output)
+        with known_issue("resume-drops-kept-step"):
+            self.assertEqual(status, 12)
+
     def test_nor_does_its_restore_undo_one_that_came_after_its_start(self):
         self.assertEqual(self.job(HALF_A_STEP)[0], 3)
         self.assert_done(self.dump("--restore"))

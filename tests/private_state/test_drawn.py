@@ -47,16 +47,16 @@ class Drawn(Plays):
 
 @mock.patch.dict(os.environ, FDSM_LIBRARY=str(BUILD / "lib/libfdsm-planted.so"))
 class Planted(Plays):
-    def test_the_library_is_sound_with_no_bug_switched_on(self):
-        self.play("in_a_job", 1)
-
-    def test_some_seed_catches_each_bug(self):
+    def test_some_seed_catches_each_bug_and_passes_without_it(self):
         bugs = tomllib.loads((Path(__file__).parent / "planted" / "bugs.toml").read_text())
         for name, bug in bugs.items():
             with self.subTest(name), mock.patch.dict(os.environ, FDSM_PLANTED=name):
                 with self.assertRaises(AssertionError):
                     for seed in range(1, 30):
                         self.play(bug["scenario"], seed)
+                with mock.patch.dict(os.environ):
+                    del os.environ["FDSM_PLANTED"]
+                    self.play(bug["scenario"], seed)
                 print(name, "was caught by seed", seed)
 
 

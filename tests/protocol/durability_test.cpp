@@ -53,8 +53,10 @@ TEST(Durability, TwoKeepersThatTakeARestartForTheirFirstStartLoseNothingAndCutNo
       ASSERT_EQ(story.load(reader), 7U);
       story.fabric().isolate({others[1]});
       for (const NodeId keeper : keepers) story.host(keeper).crash();
-      for (const std::size_t seat : {first, second})
+      for (const std::size_t seat : {first, second}) {
         story.host(keepers[seat]).disk().roll_back_to_formatting();
+        story.host(keepers[seat]).disk().feign_first_start();
+      }
       for (const NodeId keeper : keepers) story.host(keeper).start();
 
       EXPECT_EQ(story.read(others[2], 10s), 7U);
