@@ -26,7 +26,7 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-  MPI_Win_allocate(sizeof speed, sizeof *speed, MPI_INFO_NULL, MPI_COMM_WORLD, &height, &window);
+  MPI_Win_allocate(sizeof speed, sizeof *speed, MPI_INFO_NULL, MPI_COMM_WORLD, (void*)&height, &window);
   for (int i = 0; i < cells + 2; ++i) height[i] = (i + 31 * rank) % 17;
   MPI_Win_lock_all(0, window);
   MPI_Barrier(MPI_COMM_WORLD);
