@@ -1,6 +1,6 @@
 # These mostly wait for Slurm.
 function(fdsm_slurm_test name file class)
-  fdsm_user_test(slurm.${name} ${file} CLASS ${class} PROCESSORS 1 LONG)
+  fdsm_user_test(slurm.${name} ${file} CLASS ${class} PROCESSORS 1)
   set_tests_properties(slurm.${name} PROPERTIES SKIP_RETURN_CODE 77)
 endfunction()
 
