@@ -125,6 +125,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [`fork` returns with the block mapped](fork-maps-the-block.md) | current |
 | [Fortran calls that store take `class(*)`, and refuse components](fortran-arguments-are-never-copied.md) | current |
 | [Variables and files outside the block](private-state.md) | current |
+| [Programs that the library cannot tell apart](programs-that-look-alike.md) | current |
 
 ## Arrays and dumps
 

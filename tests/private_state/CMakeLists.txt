@@ -6,6 +6,7 @@ foreach(class Variables Room Files)
 endforeach()
 fdsm_user_test(private_state.open_calls test_open_calls.py PROCESSORS 2)
 fdsm_user_test(private_state.sections test_sections.py PROCESSORS 1)
+fdsm_user_test(private_state.twins test_twins.py PROCESSORS 1)
 add_executable(test-moved moved.cpp)
 target_link_libraries(test-moved PRIVATE fdsm)
 # A sanitizer's own `delete` does not go through `free`. It reports the freed memory itself, and ends the program.

@@ -149,6 +149,19 @@ class Names(ScriptTest):
             ranks=1,
         )
 
+    def test_it_can_if_that_one_has_made_a_step_since(self):
+        self.job(
+            """
+            block.restore(); block.protect("u", u := numpy.zeros(9))
+            u += 1; block.checkpoint(step := 1)
+            while block.checkpoint_due(step := step + 1):
+                block.step(step)
+            block.step(step); block.unprotect("u"); block.protect("u", u := numpy.zeros(9))
+            assert not any(u)
+            """,
+            ranks=1,
+        )
+
     def test_a_run_that_has_ended_at_the_very_end_of_a_phase(self):
         start = "block.restore(); block.protect('u', u := numpy.zeros(9)); "
         self.job(start + "u += 1; block.checkpoint(1); block.unprotect('u')", ranks=1)
@@ -298,6 +311,14 @@ class Released(ScriptTest):
             block.protect("late", u); block.checkpoint(6)
             """
         )
+
+    def test_the_same_program_may_go_on_to_a_name_that_is_new(self):
+        code = """
+            if not first_time("run"):
+                block.restore(); block.protect("next", numpy.zeros(5 + rank, int)); block.checkpoint(6)
+            """
+        self.job(code)
+        self.resume(code)
 
     def test_values_that_were_saved_with_no_form_or_build_come_back(self):
         code = """

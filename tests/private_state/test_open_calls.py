@@ -5,6 +5,7 @@ import sys
 import textwrap
 import unittest
 
+from c_program import c_program
 from known_issue import known_issue
 from scripts import PREAMBLE, ScriptTest
 from user import FDSM, attempt, run, socket_of
@@ -110,6 +111,40 @@ class Neighbours(ScriptTest):
         )
         with known_issue("put-precedes-protection"):
             self.assertIn("halo has 2", output)
+
+
+class Latecomers(ScriptTest):
+    def test_one_in_its_call_is_waited_for_and_a_later_one_undoes_no_put(self):
+        source = r"""
+            #include <fcntl.h>
+            #include <sys/mman.h>
+            static long (*halos)[512];
+            static void stall(int number) {
+              halos[0][1] = 1;
+              sleep(12);
+              mprotect(halos[1], 4096, PROT_READ | PROT_WRITE);
+            }
+            int main(void) {
+              fdsm_t* dsm; uint64_t step;
+              halos = mmap(0, 3 * 4096, PROT_READ | PROT_WRITE, MAP_SHARED, open("window", O_RDWR), 0);
+              CHECK(!fdsm_attach(0, &dsm));
+              const int rank = fdsm_rank(dsm);
+              volatile long *own = halos[rank], *stalls = &halos[0][1], *has_put = &halos[0][2];
+              *own = 1;
+              CHECK(!fdsm_restore(dsm, &step));
+              if (step == 0)
+                return fdsm_protect(dsm, "halo", halos[rank], 8) || !++*own || fdsm_checkpoint(dsm, 1);
+              if (rank == 1) signal(SIGSEGV, stall), mprotect(halos[1], 4096, PROT_READ);
+              while (rank != 1 && !*(rank == 0 ? stalls : has_put)) usleep(1000);
+              CHECK(fdsm_protect(dsm, "halo", halos[rank], 8) == (rank == 2 ? FDSM_INVALID : FDSM_OK));
+              if (rank == 0) *has_put = halos[1][0] = *(volatile long*)halos[2] = 7;
+              CHECK(!fdsm_barrier(dsm) && *own == (rank == 0 ? 2 : 7));
+              if (rank == 2) CHECK((*own = 1) && !fdsm_protect(dsm, "halo", halos[2], 8) && *own == 2);
+            }"""
+        (self.folder / "window").write_bytes(bytes(3 * 4096))
+        program = c_program(self.folder, source)
+        for _ in "saves", "goes on":
+            run(*self.command(3, "--resume"), program, cwd=self.folder)
 
 
 class InAJob(ScriptTest):

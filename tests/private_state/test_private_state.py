@@ -9,6 +9,7 @@ import textwrap
 import time
 import unittest
 
+from c_program import c_program
 from known_issue import known_issue
 from scripts import PREAMBLE, ScriptTest
 from jobs import JobTest, node_pid, rank_pid, steps
@@ -258,13 +259,29 @@ class Variables(ScriptTest):
                 first.protect("u", u := numpy.zeros(900)); first.restore(); u += 1; first.checkpoint(1)
             u += 1
             if os.fork() == 0:
-                os._exit("would undo" not in refusal(fdsm.attach().protect, "u", u))
-            assert os.wait()[1] == 0 and "would undo" in refusal(block.protect, "u", u)
+                (own := fdsm.attach()).protect("u", u)
+                append("log", refusal(own.checkpoint, 2)); os.execvp("true", ["true"])
+            assert os.wait()[1] == 0 and "has undone" in open("log").read()
             block.unprotect("u"); block.protect("u", u); block.checkpoint(2)
             assert block.restore() == 2 and all(u == 2)
             """,
             ranks=1,
         )
+
+    def test_unless_the_program_goes_on_to_restore(self):
+        source = """
+            int main(int count, char** words) {
+              fdsm_t* dsm; static long sum = 1;
+              CHECK(!fdsm_attach(0, &dsm) && !fdsm_protect(dsm, "sum", &sum, 8) && !fdsm_restore(dsm, 0));
+              CHECK(++sum && !fdsm_checkpoint(dsm, 1) && ++sum && !fdsm_detach(dsm));
+              CHECK(!fdsm_attach(0, &dsm) && !fdsm_protect(dsm, "sum", &sum, 8));
+              if (count == 1) return fdsm_restore(dsm, 0) || sum != 2 || fdsm_checkpoint(dsm, 2);
+              CHECK(fdsm_step(dsm, 2) == FDSM_INVALID && fdsm_checkpoint(dsm, 2) == FDSM_INVALID);
+            }"""
+        command = *self.command(1, "--fresh"), c_program(self.folder, source)
+        run(*command)
+        status, output = attempt(*command, "goes on")
+        self.assertEqual((status, "cannot exit with 0: variable 'sum'" in output), (1, True), output)
 
     def test_a_blank_buffer_at_the_old_address_gets_the_saved_value(self):
         self.job(

@@ -62,16 +62,35 @@ enum class Sight : std::uint8_t {
   other_name_first,  ///< That rank waits for one which this rank has yet to protect.
 };
 
+Return namesake(const RankStore& in, const RankStore::Entry& of) {
+  const RankStore::Entry* entry = in.value_of(of.name.data());
+  return entry != nullptr && entry->step == of.step && entry->begun_at == of.begun_at
+             ? Return{entry->returned}
+             : Return::restored;
+}
+
+bool is_announced(const RankStore& store, const std::string& name) {
+  const RankStore::Entry* entry = store.value_of(name);
+  return entry != nullptr && entry->returned == Return::coming;
+}
+
+void pause_briefly() {
+  drive_mpi();
+  std::this_thread::sleep_for(std::chrono::milliseconds{1});
+}
+
+/// Empty if that rank's table stays half written.
+std::optional<Return> namesake_of(std::uint32_t rank, const RankStore& store, const RankStore::Entry& own) {
+  for (const Time until = boot_time() + patience; boot_time() < until; pause_briefly()) {
+    if (const auto other = RankStore::open(store.reserve(), rank)) return namesake(*other, own);
+  }
+  return std::nullopt;
+}
+
 /// The lowest rank looks at all others, and those only at the lowest.
 Sight look_at(std::uint32_t rank, const RankStore& store, const RankStore::Entry& own) {
   const auto other = RankStore::open(store.reserve(), rank);
   if (!other) return Sight::not_yet;  // It is writing its table.
-  const auto namesake = [](const RankStore& in, const RankStore::Entry& of) {
-    const RankStore::Entry* entry = in.value_of(of.name.data());
-    return entry != nullptr && entry->step == of.step && entry->begun_at == of.begun_at
-               ? Return{entry->returned}
-               : Return::restored;
-  };
   const Return theirs = namesake(*other, own);
   if (theirs == Return::gone_on) return Sight::all_are_back;
   if (theirs == Return::restored || (rank > store.rank() && theirs == Return::waits))
@@ -93,11 +112,10 @@ Sight await_others(const RankStore& store, std::span<const std::uint32_t> ranks,
       if (boot_time() >= until) {
         say("rank " + std::to_string(store.rank()) + " goes on, though rank " + std::to_string(rank),
             " has yet to protect variable '" + std::string{own.name.data()},
-            "' again; that will undo what others have put there");
+            "' again; put nothing there until it has");
         return sight;
       }
-      drive_mpi();
-      std::this_thread::sleep_for(std::chrono::milliseconds{1});
+      pause_briefly();
     }
   }
   return Sight::all_are_back;
@@ -105,17 +123,44 @@ Sight await_others(const RankStore& store, std::span<const std::uint32_t> ranks,
 
 }  // namespace
 
-Checked<void> Namesakes::await(RankStore& store, const std::string& name, std::span<const std::byte> memory) {
-  if (has_given_up_) return {};
-  if ((makes_one_sided_calls() && mpi_may_have_windows()) || is_shared(word(memory.data())))
-    store.entry(name).returned = Return::waits;
+Checked<void> Namesakes::announce(RankStore& store, const std::string& name,
+                                  std::span<const std::byte> memory) {
+  if (store.value_of(name) == nullptr) return {};
+  if (!(makes_one_sided_calls() && mpi_may_have_windows()) && !is_shared(word(memory.data()))) return {};
+  store.entry(name).returned = Return::coming;
+  return store.write_table();
+}
+
+void Namesakes::withdraw(RankStore& store, const std::string& name) {
+  if (is_announced(store, name)) store.entry(name).returned = Return::awaited;
+}
+
+Checked<bool> Namesakes::any_is_ahead(const RankStore& store, const std::string& name) {
+  if (!is_announced(store, name)) return false;
+  return store.reserve().all_ranks().map([&](const std::vector<std::uint32_t>& ranks) {
+    return std::ranges::any_of(ranks, [&](std::uint32_t rank) {
+      return namesake_of(rank, store, *store.value_of(name)).value_or(Return::gone_ahead) ==
+             Return::gone_ahead;
+    });
+  });
+}
+
+Checked<void> Namesakes::await(RankStore& store, const std::string& name) {
+  store.entry(name).returned = is_announced(store, name) ? Return::waits : Return::restored;
   for (const RankStore::Entry& entry : store.entries()) {
     if (entry.returned != Return::waits) continue;
     const auto ranks = store.write_table().and_then([&] { return store.reserve().all_ranks(); });
     ARRAYS_TRY(ranks);
     const Sight sight = has_given_up_ ? Sight::not_yet : await_others(store, *ranks, entry);
     has_given_up_ = sight == Sight::not_yet;
-    if (sight != Sight::other_name_first) store.entry(entry.name.data()).returned = Return::gone_on;
+    if (sight == Sight::other_name_first) continue;
+    store.entry(entry.name.data()).returned = has_given_up_ ? Return::gone_ahead : Return::gone_on;
+    if (!has_given_up_) continue;
+    // Each writes before it reads. So a rank that comes just now either finds the mark, or is found here.
+    ARRAYS_TRY(store.write_table());
+    for (const std::uint32_t rank : *ranks) {
+      while (namesake_of(rank, store, entry) == Return::coming) pause_briefly();
+    }
   }
   return {};
 }

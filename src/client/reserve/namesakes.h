@@ -1,6 +1,7 @@
 // A protection that begins after the restore puts its variable back over whatever other ranks have put there.
 // It is not collective, so there is no meeting. Instead a rank that has its own back looks at the others'
-// tables, and stays until those with the same name have theirs.
+// tables, and stays until those with the same name have theirs. One of those may be waiting for it, so in
+// time it goes ahead, and leaves a mark for those that come later.
 #pragma once
 
 #include "client/reserve/rank_store.h"
@@ -10,9 +11,15 @@ namespace fdsm {
 /// For one restore.
 class Namesakes {
  public:
-  /// After the value of `name` has been put back. It waits only if other processes could reach that memory.
-  [[nodiscard]] arrays::Checked<void> await(RankStore& store, const std::string& name,
-                                            std::span<const std::byte> memory);
+  /// Before the value of `name` is put back, if other processes could reach that memory. No namesake goes on
+  /// from now until await() or withdraw().
+  [[nodiscard]] static arrays::Checked<void> announce(RankStore& store, const std::string& name,
+                                                      std::span<const std::byte> memory);
+  static void withdraw(RankStore& store, const std::string& name);
+  /// Whether one had gone on before that. It reads every rank's table.
+  [[nodiscard]] static arrays::Checked<bool> any_is_ahead(const RankStore& store, const std::string& name);
+  /// Once it is back.
+  [[nodiscard]] arrays::Checked<void> await(RankStore& store, const std::string& name);
 
  private:
   bool has_given_up_ = false;  ///< Some rank protects a name only later, or waits for this one first.

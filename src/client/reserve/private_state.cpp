@@ -2,6 +2,7 @@
 
 #include "arrays/connected.h"
 #include "client/attachment.h"
+#include "client/farewell.h"
 #include "client/mapped_range.h"
 #include "client/output/file_records.h"
 #include "client/output/flushing.h"
@@ -86,9 +87,10 @@ int PrivateState::protect(Attachment& self, const std::string& name, const Varia
   // Without a mapping, as under Valgrind, each checkpoint waits for its pages to be saved.
   if (void* base = nullptr; Mapping::current() == nullptr) (void)fdsm_map(&self, &base);
   if (stage_ != Stage::restored) return variables_.add_early(name, variable), FDSM_OK;
+  [[maybe_unused]] static const int checks_at_exit = std::atexit(check_at_exit);
   return with_store(self, [&](RankStore& store) {
     return read_job(self).and_then(
-        [&](const job::JobRecord& job) { return variables_.add_late(store, job.step, name, variable); });
+        [&](const job::JobRecord& job) { return variables_.add_late(store, job, name, variable); });
   });
 }
 
@@ -163,14 +165,25 @@ bool PrivateState::empty() {
 int PrivateState::pass(std::optional<std::uint64_t> step) {
   const std::lock_guard lock{mutex_};
   if (step) variables_.note_step(*step);
-  const auto sound = variables_.check_none_renamed();
+  const auto sound = variables_.check_none_in_doubt();
   return sound ? FDSM_OK : arrays::report(sound.error());
+}
+
+void PrivateState::check_at_exit() {
+  for (PrivateState* state = newest; state != nullptr && state->fork_depth_ == fork_depth();
+       state = state->older_) {
+    const std::unique_lock lock{state->mutex_, std::try_to_lock};
+    const auto sound = lock ? state->variables_.check_none_in_doubt() : Checked<void>{};
+    if (sound) continue;
+    say("this process cannot exit with 0: ", sound.error().cause);
+    forbid_success();
+  }
 }
 
 int PrivateState::before_checkpoint(bool& any) {
   const std::lock_guard lock{mutex_};
   if (stage_ == Stage::refused) return refuse_unrestored();
-  const auto sound = variables_.check_none_freed().and_then([&] { return variables_.check_none_renamed(); });
+  const auto sound = variables_.check_none_freed().and_then([&] { return variables_.check_none_in_doubt(); });
   if (!sound) return arrays::report(sound.error());
   if (stage_ == Stage::registering) stage_ = Stage::checkpointed;
   any = takes_any();

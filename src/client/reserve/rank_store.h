@@ -20,9 +20,11 @@ class RankStore {
   /// What has become of a variable's value since the last checkpoint. See namesakes.h.
   enum class Return : std::uint8_t {
     awaited,
-    restored,  ///< By fdsm_restore, or else where no other rank reaches it.
-    waits,     ///< It is back, and its rank waits for the others.
-    gone_on,
+    restored,    ///< By fdsm_restore, or else where no other rank reaches it.
+    coming,      ///< Its rank is in the call that puts it back.
+    waits,       ///< It is back, and its rank waits for the others.
+    gone_on,     ///< All are back.
+    gone_ahead,  ///< Its rank has not waited for that.
   };
   /// The stored form. One with no name is free room, which holds zeros.
   struct Entry {
@@ -33,10 +35,11 @@ class RankStore {
     std::uint64_t at = 0;
     std::uint64_t bytes = 0;
     std::uint64_t checksum = 0;
-    std::uint8_t has_value = 0;
-    // These six are of a variable's value, and zero if unknown.
+    std::uint8_t has_value : 1 = 0;
+    // The rest of these bits are of a variable's value, and zero if unknown.
+    Return returned : 7;
     Turn turn : 2;
-    Return returned : 2;
+    std::uint8_t unused : 2 = 0;
     std::uint8_t begun_at : 4 = 0;  ///< A digest of the step at which its protection began.
     std::uint64_t edition : 8 = 0;
     std::uint64_t form : digest_bits = 0;    ///< A digest of its type, shape and order.

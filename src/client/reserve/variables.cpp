@@ -49,6 +49,11 @@ std::uint64_t digest_of_form(const std::string& form) {
   return form.empty() ? 0 : shortened(XXH3_64bits(form.data(), form.size()));
 }
 
+bool is_blank_or(const RankStore::Entry& copy, std::span<const std::byte> memory) {
+  const std::uint64_t checksum = Reserve::checksum_of(copy.at, memory);
+  return checksum == 0 || checksum == copy.checksum;
+}
+
 Checked<void> refuse_size(const std::string& name, std::size_t bytes, std::size_t saved) {
   return arrays::refuse("variable '" + name + "' has a size of " + std::to_string(bytes) + " bytes, and of " +
                         std::to_string(saved) +
@@ -87,7 +92,13 @@ Checked<void> Variables::check_none_freed() const {
   return {};
 }
 
-Checked<void> Variables::check_none_renamed() const {
+Checked<void> Variables::check_none_in_doubt() const {
+  if (rolled_back_) {
+    return arrays::refuse(
+        "variable '" + *rolled_back_ +
+        "' had changed since another handle had it, and protecting it again has undone that; "
+        "keep that handle, or end the protection before each new one, or call fdsm_restore");
+  }
   if (unclaimed_.empty()) return {};
   const auto& [old, missing] = *unclaimed_.begin();
   return arrays::refuse(
@@ -126,11 +137,14 @@ void Variables::add_early(const std::string& name, const Given& given) {
   variables_.emplace(name, History{given}).first->second.is_early = true;
 }
 
-Checked<void> Variables::note_missing(const RankStore& store, const std::string& name, std::size_t bytes) {
+Checked<void> Variables::note_missing(const RankStore& store, const job::JobRecord& job,
+                                      const std::string& name, std::size_t bytes) {
   say("the checkpoint of step " + std::to_string(restored_step_) + " lacks variable '" + name,
       "' of rank " + std::to_string(store.rank()), ", so it keeps its first values");
   const auto edition = edition_.number(store);
   ARRAYS_TRY(edition);
+  // Version 0.3.0 listed no parts, so only the launchers know whose its values are.
+  if (!*edition && job.active() && !job.program_changed) return {};
   for (const RankStore::Entry& entry : store.entries()) {
     const std::string other = entry.name.data();
     if (entry.has_value == 0 || entry.bytes != bytes || !arrays::check_name(other)) continue;
@@ -140,38 +154,52 @@ Checked<void> Variables::note_missing(const RankStore& store, const std::string&
   return {};
 }
 
-Checked<void> Variables::check_not_live(const std::string& name, const Variable& variable) const {
-  if (!left_.contains(name)) return {};
+bool Variables::has_changed_since_left(const std::string& name, const Variable& variable) const {
+  if (!left_.contains(name)) return false;
   const History& left = left_.at(name);
   // A new buffer may have got the old one's address.
-  if (left.watch->freed() || Reserve::checksum_of(0, variable.memory) == 0) return {};
-  if (!left.is_early || variable.memory.data() != left.memory.data() ||
-      variable.first_digest == left.first_digest ||
-      (left.last_copy &&
-       left.last_copy->checksum == Reserve::checksum_of(left.last_copy->at, variable.memory)))
-    return {};
-  return arrays::refuse("variable '" + name +
-                        "' has changed since another handle had it, and this call would undo that; keep that "
-                        "handle, or end the protection before each new one");
+  return left.is_early && variable.memory.data() == left.memory.data() && !left.watch->freed() &&
+         variable.first_digest != left.first_digest &&
+         !is_blank_or(left.last_copy.value_or(RankStore::Entry{}), variable.memory);
 }
 
-Checked<void> Variables::add_late(RankStore& store, std::uint64_t step, const std::string& name,
+Checked<void> Variables::check_no_put(const RankStore& store, const std::string& name,
+                                      const Variable& variable) {
+  const RankStore::Entry* saved = store.value_of(name);
+  const bool knows_first_values = saved != nullptr && saved->origin != 0 && saved->turn == Turn::first;
+  if (!knows_first_values || saved->origin == shortened(variable.first_digest) ||
+      is_blank_or(*saved, variable.memory))
+    return {};
+  const auto is_late = Namesakes::any_is_ahead(store, name);
+  ARRAYS_TRY(is_late);
+  if (!*is_late) return {};
+  return arrays::refuse(
+      "variable '" + name +
+      "' does not have its first values, and another rank has gone on without it, so this call "
+      "could undo that one's put; protect it before fdsm_restore, or right after a barrier");
+}
+
+Checked<void> Variables::add_late(RankStore& store, const job::JobRecord& job, const std::string& name,
                                   const Given& given) {
+  const AtExit refused{[&] { Namesakes::withdraw(store, name); }};
+  ARRAYS_TRY(Namesakes::announce(store, name, given.memory));
   Variable variable{History{given}};
   variable.first_digest = digest_of(given.memory);
   variable.begun_at = last_step_;
   variable.is_early = left_.contains(name) && left_.at(name).is_early;
   variable.follows_another = ended_names_.contains(name);
-  ARRAYS_TRY(check_not_live(name, variable));
+  const bool has_moved_on = has_changed_since_left(name, variable);
+  ARRAYS_TRY(check_no_put(store, name, variable));
   ARRAYS_TRY(check_phase(name, variable));
   if (passed_over_.contains(name)) ARRAYS_TRY(drop(store, name));
-  ARRAYS_TRY(put_back(store, step, {{name, variable}}));
+  ARRAYS_TRY(put_back(store, job.step, {{name, variable}}));
   if (store.value_of(name) == nullptr && !variable.follows_another && restored_step_ != 0)
-    ARRAYS_TRY(note_missing(store, name, given.memory.size()));
+    ARRAYS_TRY(note_missing(store, job, name, given.memory.size()));
   const RankStore::Entry* saved = store.value_of(name);
   if (saved != nullptr) {
     variable.digest_put_back = digest_of(given.memory);
     variable.last_copy = *saved;
+    if (has_moved_on && variable.digest_put_back != variable.first_digest) rolled_back_ = name;
   }
   if (saved != nullptr && saved->turn >= Turn::renewed) turns_.emplace(name, Turn{saved->turn});
   if (first_sizes_.try_emplace(name, given.memory.size()).first->second != given.memory.size())
@@ -183,7 +211,7 @@ Checked<void> Variables::add_late(RankStore& store, std::uint64_t step, const st
     of_later_turns_.emplace(name, *saved);
   unclaimed_.erase(name);
   variables_.emplace(name, std::move(variable));
-  return saved != nullptr ? namesakes_.await(store, name, given.memory) : Checked<void>{};
+  return saved != nullptr ? namesakes_.await(store, name) : Checked<void>{};
 }
 
 Checked<void> Variables::move(const std::string& name, const Given& given) {
@@ -229,7 +257,9 @@ Checked<void> Variables::end(RankStore& store, const std::string& name) {
   if (!std::ranges::equal(bytes, ended.mapped().memory)) return drop(store, name);
   const Ended value{bytes.size(), digest_of(bytes), ended.mapped().first_digest};
   if (!has_gone_on_) return passed_over_[name] = value, Checked<void>{};
-  if (value.digest != value.first_digest && value.digest != ended.mapped().digest_put_back)
+  // A restart from an earlier step cannot skip this phase.
+  if (last_step_ == taken_step_ && value.digest != value.first_digest &&
+      value.digest != ended.mapped().digest_put_back)
     finished_[name] = value;
   return drop(store, name);
 }
@@ -247,6 +277,7 @@ void Variables::forget(const Attachment& handle) {
 
 void Variables::inherit(const Variables& parents) {
   left_ = parents.left_;
+  rolled_back_ = parents.rolled_back_;
   for (const auto& [name, variable] : parents.variables_) left_[name] = static_cast<const History&>(variable);
 }
 
@@ -315,6 +346,7 @@ void Variables::note_restore(std::uint64_t step, std::uint64_t program_digest) {
   has_gone_on_ = false;
   namesakes_ = {};
   left_.clear();
+  rolled_back_.reset();
   passed_over_.clear();
   of_later_turns_.clear();
   finished_.clear();
@@ -336,6 +368,7 @@ Checked<void> Variables::put_all_back(RankStore& store) {
   ARRAYS_TRY(put_back(store, restored_step_, variables_));
   for (auto& [name, variable] : variables_) {
     const RankStore::Entry* saved = store.value_of(name);
+    if (saved != nullptr) store.entry(name).returned = RankStore::Return::restored;
     variable.last_copy = saved != nullptr ? std::optional{*saved} : std::nullopt;
   }
   for (const auto& [name, first] : first_values_)
@@ -355,7 +388,6 @@ Checked<void> Variables::put_back(RankStore& store, std::uint64_t step, const Na
   for (const auto& [name, variable] : variables) {
     const RankStore::Entry* saved = store.value_of(name);
     if (saved != nullptr) ARRAYS_TRY(store.get(*saved, variable.memory.data()));
-    store.entry(name).returned = RankStore::Return::restored;
     if (saved == nullptr) first_values_.try_emplace(name, variable.memory.begin(), variable.memory.end());
   }
   return {};

@@ -10,6 +10,7 @@
 #include "client/reserve/edition.h"
 #include "client/reserve/freed_memory.h"
 #include "client/reserve/namesakes.h"
+#include "record/record.h"
 
 namespace fdsm {
 
@@ -29,14 +30,14 @@ class Variables {
   /// Refuses a name that another handle protects.
   [[nodiscard]] arrays::Checked<void> check_own(const std::string& name, const Attachment& handle) const;
   [[nodiscard]] arrays::Checked<void> check_none_freed() const;
-  /// For when the program has had a step in which to claim another build's values.
-  [[nodiscard]] arrays::Checked<void> check_none_renamed() const;
+  /// For when the program goes on or ends. Until then it may yet restore, or claim another build's values.
+  [[nodiscard]] arrays::Checked<void> check_none_in_doubt() const;
 
   /// Before the process's restore.
   void add_early(const std::string& name, const Given& given);
-  /// After it, so it is put back at once. `step` is the last checkpoint's.
-  [[nodiscard]] arrays::Checked<void> add_late(RankStore& store, std::uint64_t step, const std::string& name,
-                                               const Given& given);
+  /// After it, so it is put back at once.
+  [[nodiscard]] arrays::Checked<void> add_late(RankStore& store, const job::JobRecord& job,
+                                               const std::string& name, const Given& given);
   [[nodiscard]] arrays::Checked<void> move(const std::string& name, const Given& given);
   [[nodiscard]] Edition& edition() { return edition_; }
   /// Ends a protection while the block must not be touched.
@@ -89,15 +90,18 @@ class Variables {
 
   [[nodiscard]] static arrays::Checked<void> make_room(RankStore& store, const Named& variables);
   [[nodiscard]] arrays::Checked<void> put_back(RankStore& store, std::uint64_t step, const Named& variables);
-  /// Refuses to put a value over one that the program has gone on with since its handle was detached.
-  [[nodiscard]] arrays::Checked<void> check_not_live(const std::string& name, const Variable& variable) const;
+  [[nodiscard]] bool has_changed_since_left(const std::string& name, const Variable& variable) const;
+  [[nodiscard]] static arrays::Checked<void> check_no_put(const RankStore& store, const std::string& name,
+                                                          const Variable& variable);
   [[nodiscard]] arrays::Checked<void> check_phase(const std::string& name, const Variable& variable) const;
-  [[nodiscard]] arrays::Checked<void> note_missing(const RankStore& store, const std::string& name,
-                                                   std::size_t bytes);
+  [[nodiscard]] arrays::Checked<void> note_missing(const RankStore& store, const job::JobRecord& job,
+                                                   const std::string& name, std::size_t bytes);
   [[nodiscard]] arrays::Checked<void> drop(RankStore& store, const std::string& name) const;
 
   Named variables_;
   std::map<std::string, History> left_;  ///< By handles that have gone since the restore.
+  std::optional<std::string>
+      rolled_back_;  ///< One of those, whose later changes a new protection has undone.
   Edition edition_;
   std::uint64_t restored_step_ = 0;
   bool has_gone_on_ = false;  ///< To another step than that.

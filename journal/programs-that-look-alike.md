@@ -1,0 +1,36 @@
+# Programs that the library cannot tell apart
+
+Status: current.
+
+The library sees a program's calls, and the address and bytes of each protected variable at each call. Where two programs agree in all that and need different answers, no rule serves both.
+
+## Wrong answers that stay
+
+`tests/private_state/test_twins.py` runs each pair, and checks that their traces are equal, that the first is right and that the second is wrong. The first follows the manual of 0.3.0, so it must not be refused either.
+
+| known issue | follows the manual | gets a wrong answer |
+| --- | --- | --- |
+| `swapped-buffers` | Uses `levels[step % 2]` | Swaps two pointers |
+| `new-handle-rolls-back` | Asks a new handle for the saved value, in a buffer that it has used since | Has gone on with the variable |
+| `phases-share-a-name` | Is extended by `--resume` | Begins its next member |
+| `rename-in-the-input` | Begins a phase with a name of its own | Has renamed its variable |
+| `put-precedes-protection` | Gets its first values from another rank | Gets a halo from it |
+
+Two rules that need no guess were weighed against those pairs. *Hand a value out once for each rank and attempt* gives the second pair's first program a wrong answer.
+*Fail a job that leaves a saved value unclaimed* refuses the fourth pair's, and any run that does not reach one of its routines.
+
+## Refusals that stay
+
+Each also has a sound twin, so none can be exact. They stay because the wrong answer with status 0 is worse: a refusal loses nothing, says what to change, and is an upgrade step in the changelog.
+
+| refused | would have been right | would have been wrong |
+| --- | --- | --- |
+| A name is protected anew right after a checkpoint of its last step | A restart skips a phase if `step > end` | It skips it if `step >= end` |
+| A restart protects a name twice before its first step | It renews the array that it has just got back | It passes through a finished phase |
+| Another build's value is unclaimed at the first step, and a name of its size is missing | The variable is new, and the old one's routine is called later | It was renamed |
+| A new handle undoes changes to a variable from before the restore, and no restore follows | It wants the saved value | It had gone on with the variable |
+
+Where a later call settles the doubt, the refusal waits for it: a restore, or the old name's protection.
+
+The first could be put off until a restart, by a note that no restore undoes. That was not built. A clean stop at the phase's last checkpoint comes before the note, and an archive's copy lacks it, so both would be wrong in silence.
+Today a trial run shows the mistake at the first change of phase.
