@@ -94,14 +94,19 @@ std::vector<CallId> Flushes::take_finished() {
 void Flushes::on(Peer from, const msg::Flush& flush) {
   const auto [duty, fresh] = duties_.try_emplace({from.node, flush.nonce});
   if (!fresh) return;
-  duty->second = {coherence_.frames().save_all(), coherence_.local().next_bundle_number()};
+  duty->second.stores = coherence_.frames().save_all();
+  duty->second.next_bundle = coherence_.local().next_bundle_number();
+  if (context_.just_restored()) duty->second.backlog.emplace(context_, coherence_.table());
   if (flush.listed < context_.hosts.size()) duty->second.round = begin_round(std::nullopt, flush.listed);
 }
 
 void Flushes::answer_those_done() {
+  for (auto& [asker, duty] : duties_) {
+    if (duty.backlog && (!context_.just_restored() || duty.backlog->is_served())) duty.backlog.reset();
+  }
   std::erase_if(duties_, [&](const auto& entry) {
     const auto& [asker, duty] = entry;
-    const bool done = coherence_.frames().saved(duty.stores) &&
+    const bool done = !duty.backlog && coherence_.frames().saved(duty.stores) &&
                       coherence_.local().bundles_settled() >= duty.next_bundle &&
                       !(duty.round && rounds_.contains(*duty.round));
     if (done) links_.post(asker.first, msg::Flushed{asker.second});

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "checkpoint/backlog.h"
 #include "coherence/coherence.h"
 
 namespace fdsm {
@@ -47,6 +48,7 @@ class Flushes {
     std::uint64_t stores = 0;  ///< A mark for Frames::saved().
     std::uint64_t next_bundle = 0;
     std::optional<std::uint64_t> round;  ///< For the hosts that the asker does not list.
+    std::optional<Backlog> backlog;      ///< That a restore has left.
   };
 
   /// Returns its nonce.

@@ -124,6 +124,7 @@ Task LoneCalls::carry_out(Lone& lone) {
   co_await lone.read_record();
   if (!lone.call.only_then) lone.call.follows = record_.milestones();
   if (auto refused = refusal_of(lone)) lone.answer = std::move(*refused);
+  if (lone.going() && lone.restores()) co_await let_others_in(lone);
   if (lone.going() && lone.restores()) co_await restore(lone);
   if (lone.going() && !lone.restores() && lone.has_a_number_left()) co_await take(lone);
   lone.enter(Procedure::Phase::over);
@@ -171,6 +172,13 @@ Task LoneCalls::await_check(Lone& lone) {
   while (lone.question != Lone::Question::none) co_await lone.pause();
   if (lone.call.copies == call::Checkpoint::Copies::flawed)
     lone.answer = refusal("no checkpoint was taken: something has written to the block's end");
+}
+
+// In a row of restores, other nodes would hear of each closing and of no opening.
+Task LoneCalls::let_others_in(Lone& lone) const {
+  if (record_.block.now == Block::restoring) co_await lone.finish_restore();
+  const Call flush = call::Flush{.of_those_running = true};
+  if (context_.just_restored()) co_await lone.make(flush);
 }
 
 // Every node hears that the block is closed before any shard hears of the restore. So whoever finds it

@@ -55,6 +55,7 @@ class LoneCalls {
   Task carry_out(Lone& lone);
   Task take(Lone& lone);
   static Task await_check(Lone& lone);
+  Task let_others_in(Lone& lone) const;
   Task restore(Lone& lone);
   Task change(Lone& lone, const job::Event& event, job::Submitted& result);
   [[nodiscard]] std::optional<Answer> refusal_of(const Lone& lone) const;

@@ -50,6 +50,7 @@ class Coherence final : public Occupant {
   [[nodiscard]] Advisor& advisor() { return stays_.advisor(); }
   [[nodiscard]] Sweep& sweep() { return sweep_; }
   [[nodiscard]] LocalWork& local() { return local_; }
+  [[nodiscard]] PageTable& table() { return table_; }
   [[nodiscard]] Duration push_patience() const { return requester_.push_patience(); }
   void watch_pages(PageWatcher& watcher) { requester_.watch_pages(watcher); }
 

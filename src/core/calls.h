@@ -188,7 +188,7 @@ struct Spread {
   std::vector<ShardId> shards{};  ///< If there are any, only their tenants need to know.
 };
 /// Answers once every store and write that any node had at the call is saved, or lost for good. A node that
-/// may write then knows this one's era.
+/// may write then knows this one's era. Just after a lone restore, each first serves its Backlog.
 struct Flush {
   /// Promises nothing about a node that is silent for half a lease, and so waits for no shard on its account.
   bool of_those_running = false;

@@ -1,5 +1,4 @@
 // Checkpoints outside a job, from many nodes at once.
-#include "../support/known_issue.h"
 #include "job_story.h"
 
 namespace fdsm::sim {
@@ -83,7 +82,42 @@ TEST(CompetingRestores, ARowOfThemLetsAnotherNodesReadIn) {
     longest = std::max(longest, round - since);
   }
   EXPECT_EQ(story.outcome(read), Outcome::ok);
-  KNOWN_ISSUE("restores-starve-others", longest < 10) << longest;
+  EXPECT_LE(longest, 2);
+}
+
+Task call_for_ever(Process& process, Call call, std::uint64_t& count) {
+  for (;; ++count) {
+    co_await process.call(call);
+    co_await process.sleep(100us);
+  }
+}
+
+Task load_for_ever(Process& process, std::uint64_t& count) {
+  for (;; ++count) {
+    co_await process.touch(PageId{1}, Access::read);
+    co_await process.sleep(100us);
+  }
+}
+
+TEST(CompetingRestores, SoDoThoseOfTwoNodesThatNeverPause) {
+  std::uint64_t restores = 0;
+  std::array<std::uint64_t, 3> served{};
+  JobStory story{5};
+  ASSERT_EQ(story.outcome(story.attach(NodeId{3}).call(checkpoint(1))), Outcome::ok);
+  const auto repeat = [&](NodeId node, const Call& call, std::uint64_t& count) {
+    Process& process = story.attach(node);
+    process.start_thread(call_for_ever(process, call, count));
+  };
+  for (const NodeId node : {NodeId{3}, NodeId{4}}) repeat(node, restore(), restores);
+  repeat(NodeId{0}, call::Read{PageId{0}}, served[0]);
+  repeat(NodeId{1}, call::Modify{PageId{2}, {.kind = Operation::Kind::fetch_add}}, served[1]);
+  Process& loader = story.map(NodeId{2});
+  loader.start_thread(load_for_ever(loader, served[2]));
+  while (restores < 100) {
+    const auto before = served;
+    ASSERT_TRUE(story.wait_until([&, until = restores + 6] { return restores >= until; }, 60s));
+    for (std::size_t kind = 0; kind < served.size(); ++kind) ASSERT_GT(served[kind], before[kind]) << kind;
+  }
 }
 
 }  // namespace

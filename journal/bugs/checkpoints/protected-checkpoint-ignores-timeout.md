@@ -7,3 +7,6 @@
   read does not show still holds the call.
 - **Test:** `Alone.test_a_checkpoint_with_a_variable_times_out`, which marks the rest as a known issue.
 - **Cost:** One more read of the directory.
+
+Two ways to fix the rest were considered, and not built. A thread that goes on copying would read the variable after the call has returned, when the
+program may free it. Explicit writes can time out, but leave a copy that disagrees with its table, and each saves all that a rank has lent.
