@@ -1,7 +1,9 @@
 """No store of a worker of Python's multiprocessing is lost in silence, however the worker was started."""
 
 import multiprocessing
+import pickle
 import sys
+from multiprocessing.reduction import ForkingPickler
 
 import fdsm
 import numpy as np
@@ -101,3 +103,16 @@ class Multiprocessing(UserTest):
         self.assertFalse(sent(copy).flags.writeable)
         for own in copy.copy(), sent(field.copy()):
             own[0] = 1
+
+    def test_so_does_a_record(self):
+        def sent(value):
+            return pickle.loads(ForkingPickler.dumps(value))
+
+        block = self.enterContext(fdsm.attach(socket_of(self.dir)))
+        records = block.array("records", 4, "int64").view([("x", "i8"), ("y", "i8")])
+        records[1] = 3, 4
+        for record in records[1], records.view(np.recarray)[1], sent(records[1]), sent(records)[1]:
+            copy = sent(record)
+            self.assertEqual((type(copy), copy.item()), (type(record), (3, 4)))
+            self.assertRaises((ValueError, RuntimeError), copy.__setitem__, "x", 1)
+        sent(records[1].copy())["x"] = 1
