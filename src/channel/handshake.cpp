@@ -8,7 +8,7 @@ namespace fdsm {
 namespace {
 
 struct alignas(cmsghdr) Control {
-  std::array<char, CMSG_SPACE(Welcome::file_count * sizeof(int))> bytes{};
+  std::array<char, CMSG_SPACE((Welcome::file_count + 1) * sizeof(int))> bytes{};
 };
 
 }  // namespace

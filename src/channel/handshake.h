@@ -43,7 +43,7 @@ struct Welcome {
   static constexpr std::uint32_t current_version = 6;
   /// The descriptors that come with it, in order. One more is a ledger that the node has kept for the
   /// process.
-  enum File : std::uint8_t { block, table, channel, doorbell, token, file_count };
+  enum File : std::uint8_t { block, table, channel, doorbell, token, undo_list, file_count };
 
   std::uint64_t magic = expected_magic;
   std::uint32_t version = current_version;

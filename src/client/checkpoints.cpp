@@ -7,6 +7,7 @@
 #include "client/guard/vouching.h"
 #include "client/open_call.h"
 #include "client/output/flushing.h"
+#include "client/output/listed_undo.h"
 #include "client/output/writer_guard.h"
 #include "job/participant.h"
 #include "job/refused_inputs.h"
@@ -68,6 +69,8 @@ int see_out(Attachment& self, OpenCall& call, Answer answer) {
     call.begun = call.all_have_come = true;
     if (answer.value == call::Checkpoint::take_copies) {
       note_result(call, self.private_state.take(self, call.purpose.argument, call.taken));
+      if (const Result<> ended = call.undo_files ? call.undo_files->end_others() : Result<>{}; !ended)
+        note_result(call, fail(Outcome::invalid, "no checkpoint was taken: " + ended.error().message));
     } else {
       note_result(call, PrivateState::check_copies(self, call.taken));
       ++made.checks;
@@ -91,7 +94,9 @@ int prepare(Attachment& self, OpenCall& call, Occasion occasion = Occasion::call
 int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {
   // Once it has begun, the stores of the program's functions would be held back.
   if (!call.begun) {
+    if (!self.link->inherited()) call.undo_files = std::make_shared<UndoCheckpoint>(*self.link);
     const int prepared = prepare(self, call, occasion);
+    call.has_private_state |= call.undo_files && call.undo_files->has_others();
     if (prepared != FDSM_OK && occasion == Occasion::call) return prepared;
     note_result(call, prepared);
   }
@@ -148,6 +153,7 @@ int prepare_restore(Attachment& self, OpenCall& call) {
   if (self.link->inherited()) return FDSM_OK;  // It is refused next.
   if (const Result<> guarded = writer_guard::begin_for_formats(*self.link); !guarded)
     return fail(Outcome::invalid, guarded.error().message);
+  ListedUndo::note_steps(*self.link);
   flushing::watch_runtimes();
   call.has_private_state = !self.private_state.empty();
   return self.private_state.before_restore(self);

@@ -9,6 +9,8 @@
 
 namespace fdsm {
 
+class UndoCheckpoint;
+
 struct OpenCall {
   Purpose purpose;
   bool begun = false;  ///< Other ranks may count on it.
@@ -18,6 +20,7 @@ struct OpenCall {
   // Of a checkpoint or a restore.
   bool has_private_state = false;
   PrivateState::Taken taken = PrivateState::Taken::nothing;
+  std::shared_ptr<UndoCheckpoint> undo_files;
   bool all_have_come = false;
   std::optional<std::uint64_t> digest_at_timeout;  ///< Of the variables, if they had yet to be copied.
   std::optional<std::uint64_t> restored_step;

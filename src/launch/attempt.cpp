@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "channel/undo_list.h"
 #include "job/presence.h"
 #include "launch/reports/deadlock_check.h"
 #include "launch/story.h"
@@ -88,6 +89,11 @@ void Attempt::review(const Situation& situation) {
     if (lost_through.value >= number_ || supervisor_.situation().exits[settled_].lost_its_node) {
       supervisor_.kill_ranks();
       casualty_ = lost_with_node(end);
+      return;
+    }
+    if (const Result<> kept = connection->undo_list()->finish({number_, end.rank}); !kept) {
+      supervisor_.kill_ranks();
+      casualty_ = {Cause::failure, 1, kept.error().message};
       return;
     }
     saved.set(raw(end.node));

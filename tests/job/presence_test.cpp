@@ -25,6 +25,7 @@ class Overtaken final : public Connection {
   [[nodiscard]] const Layout& layout() const override { return real_.layout(); }
   [[nodiscard]] Duration lease() const override { return real_.lease(); }
   [[nodiscard]] bool usable() const override { return real_.usable(); }
+  [[nodiscard]] std::shared_ptr<UndoList> undo_list() const override { return real_.undo_list(); }
   std::vector<Answer> call_all(std::span<const Call> calls, Timeout timeout) override {
     return real_.call_all(calls, timeout);
   }

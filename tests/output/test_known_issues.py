@@ -20,33 +20,17 @@ class KnownIssues(ModelTest):
         with known_issue("rotated-log-repeats-steps"):
             self.assertEqual(self.text("older") + self.text(), "123456")
 
-    def test_a_workers_hdf5_file_bears_a_kill_in_any_call(self):
-        output = self.job(python("""
-            import h5py
-            if block.restore() == 0:
-                h5py.File("out", "w")["saved"] = [7] * 99999; block.checkpoint(1)
-                if os.fork() == 0:
-                    file = h5py.File("out", "a")
-                    del file["saved"]
-                    file["in its place"] = [8] * 99999; os.kill(os.getpid(), 9)
-                os.wait(), die_once()
-            print("it has", h5py.File("out", "a")["saved"][50000])
-            """))
-        with known_issue("hdf5-killed-in-a-write"):
-            self.assertIn("it has 7", output)
-
-    def test_a_ranks_hdf5_file_does_not_go_back_past_another_programs_checkpoint(self):
+    def test_an_hdf5_file_bears_the_kill_of_a_program_that_has_not_loaded_the_library(self):
         output = self.job(python("""
             import h5py, subprocess
             if block.restore() == 0:
-                h5py.File("out", "w")["x"] = [0]; block.checkpoint(1), block.close()
-                cells = h5py.File("out", "a")["x"]
-                cells[0] = 7; cells.flush()
-                saver = "import fdsm; b = fdsm.attach(); b.restore(), b.checkpoint(2), b.close()"
-                subprocess.run([sys.executable, "-c", saver], check=True), os.kill(os.getpid(), 9)
-            print("it has", h5py.File("out", "a")["x"][0])
+                h5py.File("out", "w")["saved"] = [7] * 99999; block.checkpoint(1)
+                tool = "import h5py, os; file = h5py.File('out', 'a'); del file['saved'];"
+                tool += "file['in its place'] = [8] * 99999; os.kill(os.getpid(), 9)"
+                subprocess.run([sys.executable, "-c", tool]), die_once()
+            print("it has", h5py.File("out", "a")["saved"][50000])
             """))
-        with known_issue("hdf5-undone-past-checkpoint"):
+        with known_issue("hdf5-killed-in-a-write"):
             self.assertIn("it has 7", output)
 
     def test_a_log_that_a_slow_pipeline_writes_has_each_step_once_or_is_refused(self):

@@ -37,6 +37,7 @@ SHIM = r"""
     ssize_t pwritev(int file, const void* list, int count, off_t at) {
       return change(SYS_pwritev, file, (long)list, count, at);
     }
+    int fsync(int file) { return dprintf(2, "synced a name\n"), syscall(SYS_fsync, file); }
     int fdatasync(int file) {
       if (name_of(file)) dprintf(2, "synced %s\n", name_of(file));
       return is_output(file) && getenv("BAD_DISK") ? syscall(SYS_fdatasync, -1) : 0;
@@ -225,6 +226,135 @@ class TornWrites(ModelTest):
                 subprocess.run([sys.executable, "-c", saver], check=True), os.kill(os.getpid(), 9)
             assert h5py.File("out/x", "a")["x"][0] == 7
             """)
+
+    def test_a_workers_hdf5_file_bears_a_kill_in_any_call(self):
+        output = self.job(python("""
+            import h5py
+            if block.restore() == 0:
+                h5py.File("out/x", "w")["saved"] = [7] * 99999; block.checkpoint(1)
+                if os.fork() == 0:
+                    file = h5py.File("out/x", "a")
+                    del file["saved"]
+                    file["in its place"] = [8] * 99999; os.kill(os.getpid(), 9)
+                os.wait(), die_once()
+            print("it has", h5py.File("out/x", "a")["saved"][50000])
+            """))
+        self.assertIn("it has 7", output)
+
+    def test_a_ranks_hdf5_file_does_not_go_back_past_another_programs_checkpoint(self):
+        output = self.job(python("""
+            import h5py, subprocess
+            if block.restore() == 0:
+                h5py.File("out/x", "w")["x"] = [0]; block.checkpoint(1), block.close()
+                cells = h5py.File("out/x", "a")["x"]
+                cells[0] = 7; cells.flush()
+                saver = "import fdsm; b = fdsm.attach(); b.restore(), b.checkpoint(2), b.close()"
+                subprocess.run([sys.executable, "-c", saver], check=True), os.kill(os.getpid(), 9)
+            print("it has", h5py.File("out/x", "a")["x"][0])
+            """))
+        self.assertIn("it has 7", output)
+
+    def test_a_servers_open_file_goes_back_to_the_checkpoint_whenever_rank_0_has_come_to_that(self):
+        code = """
+            import subprocess
+            SERVER = '''if 1:
+                import fdsm, h5py
+                while True:
+                    exec(open("order").read()); open("done", "w").close()'''
+            def order(text):
+                append("order", text), open("done").read()
+            if block.restore() == 0:
+                if block.rank == 0:
+                    subprocess.Popen([sys.executable, "-c", SERVER])
+                    order("h5py.File('out/x', 'w')['x'] = [0] * 99999; file = h5py.File('out/x', 'a')")
+                    order(EARLY), block.barrier()
+                    block.set_timeout(0.2)
+                    try:
+                        block.checkpoint(1)
+                    except fdsm.Unknown:
+                        block.set_timeout(None); open("come", "w").close()
+                else:
+                    block.barrier(), open("come").read(), order("file['x'][:] = [7] * 99999")
+                block.checkpoint(1)
+                if block.rank == 0:
+                    order("del file['x']; file['in its place'] = [8] * 99999")
+                die_once()
+            import h5py
+            assert block.rank or set(h5py.File("out/x", "a")["x"][:]) == {7}
+            """
+        for name in "order", "done", "come":
+            os.mkfifo(self.folder / name)
+        for early in "file['x'][0] = 1", "pass":
+            self.remove("died")
+            self.assertIn("1 restart", self.model(code.replace("EARLY", repr(early)), "--fresh", ranks=2))
+
+    def test_what_a_worker_has_written_stays_if_its_rank_ends_it_and_succeeds(self):
+        self.model("""
+            import h5py
+            block.restore(); h5py.File("out/x", "w")["x"] = [0]
+            if os.fork() == 0:
+                file = h5py.File("out/x", "a"); file["x"][0] = 7; os.kill(os.getpid(), 9)
+            os.wait()
+            """)
+        self.model("import h5py; assert h5py.File('out/x', 'a')['x'][0] == 7", "--fresh")
+
+    def test_a_shared_file_goes_back_to_another_programs_checkpoint(self):
+        model = self.build("model.c", """
+            #include <hdf5.h>
+            int main(int count, char** words) {
+              fdsm_t* dsm;
+              uint64_t step;
+              CHECK((count > 1 || !MPI_Init(NULL, NULL)) && !fdsm_attach(NULL, &dsm));
+              if (count > 1) return fdsm_checkpoint(dsm, 2) || fdsm_detach(dsm);
+              CHECK(!fdsm_restore(dsm, &step));
+              const hid_t how = H5Pcreate(H5P_FILE_ACCESS), one = H5Screate(H5S_SCALAR);
+              H5Pset_fapl_mpio(how, MPI_COMM_WORLD, MPI_INFO_NULL);
+              const hid_t file = step ? H5Fopen("out/x", H5F_ACC_RDWR, how) : H5Fcreate("out/x", 0, 0, how);
+              const hid_t set = step ? H5Dopen2(file, "x", 0)
+                                     : H5Dcreate2(file, "x", H5T_NATIVE_INT, one, 0, 0, 0);
+              int cell = 6;
+              for (; step == 0; cell++) {
+                CHECK(!H5Dwrite(set, H5T_NATIVE_INT, 0, 0, 0, &cell));
+                if (cell == 8) raise(SIGKILL);
+                CHECK(cell == 6 ? !fdsm_checkpoint(dsm, 1) : !system("./model saves"));
+              }
+              CHECK(!H5Dread(set, H5T_NATIVE_INT, 0, 0, 0, &cell) && step == 2 && cell == 7);
+              return H5Dclose(set) || H5Fclose(file) || fdsm_detach(dsm) || MPI_Finalize();
+            }""", *flags_of("hdf5-openmpi"))
+        self.mpi_job(model)
+
+    def test_a_new_shared_file_gets_nothing_from_the_undo_file_of_one_that_was_removed(self):
+        model = self.build("model.c", """
+            #include <hdf5.h>
+            int main(void) {
+              fdsm_t* dsm;
+              CHECK(!MPI_Init(NULL, NULL) && !fdsm_attach(NULL, &dsm));
+              const int attempt = atoi(getenv("FDSM_ATTEMPT"));
+              if (attempt == 2) unlink("out/x");
+              CHECK(!fdsm_restore(dsm, NULL));
+              const hid_t how = H5Pcreate(H5P_FILE_ACCESS), one = H5Screate(H5S_SCALAR);
+              const hid_t type = H5T_NATIVE_INT;
+              H5Pset_fapl_mpio(how, MPI_COMM_WORLD, MPI_INFO_NULL);
+              int cell = 0;
+              if (attempt < 3) {
+                const hid_t set = H5Dcreate2(H5Fcreate("out/x", 0, 0, how), "x", type, one, 0, 0, 0);
+                CHECK(!H5Dwrite(set, type, 0, 0, 0, &attempt) && !fdsm_checkpoint(dsm, attempt));
+                H5Dwrite(set, type, 0, 0, 0, &cell), raise(SIGKILL);
+              }
+              const hid_t file = H5Fopen("out/x", H5F_ACC_RDWR, how), set = H5Dopen2(file, "x", 0);
+              CHECK(!H5Dread(set, type, 0, 0, 0, &cell) && cell == 2);
+              return H5Dclose(set) || H5Fclose(file) || fdsm_detach(dsm) || MPI_Finalize();
+            }""", *flags_of("hdf5-openmpi"))
+        self.mpi_job(model)
+
+    def test_a_flush_syncs_no_folder(self):
+        output = self.model("""
+            import h5py
+            block.restore(); file = h5py.File("out/x", "w"); file["x"] = [0]; block.checkpoint(1)
+            for number in range(1, 12):
+                file["x"][0] = number; file.flush(), os.write(2, b"flushed")
+            """)
+        self.assertEqual(set(output.split("flushed")[1:-1]), {"synced /out/.x.fdsm-undo\nsynced /out/x\n"})
 
     def test_a_workers_stores_are_not_synced_one_by_one(self):
         output = self.model("""

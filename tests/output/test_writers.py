@@ -134,6 +134,20 @@ class Writers(ModelTest):
                 self.assertEqual(job.finish()[0], 0, job.output)
             self.assertFalse((self.folder / "log").exists(), words)
 
+    def test_a_rank_whose_attempt_has_ended_since_its_detach_opens_no_first_hdf5_file(self):
+        os.mkfifo(self.folder / "go"), os.mkfifo(self.folder / "gone")
+        self.job(("setsid", "-w", *python("""
+            import h5py
+            block.array("mapped", 1), block.restore(), block.checkpoint(1), block.close()
+            is_old = os.environ["FDSM_ATTEMPT"] == "1"
+            if is_old:
+                os.kill(os.getppid(), 9); gone = open("gone", "w"); open("go").read()
+            h5py.File("result", "w")["is old"] = is_old
+            if not is_old:
+                gone = open("gone"); append("go", ""), gone.read()
+                assert not h5py.File("result")["is old"][()]
+            """)))
+
     def test_a_rank_that_has_opened_no_hdf5_file_may_close_its_descriptors_after_its_detach(self):
         self.job(python("""
             import h5py, time

@@ -13,6 +13,8 @@
 
 namespace fdsm {
 
+class UndoList;
+
 /// How long a call may wait. Zero waits for ever.
 using Timeout = std::chrono::milliseconds;
 
@@ -41,6 +43,8 @@ class Connection {
   [[nodiscard]] virtual Duration lease() const = 0;
   /// False once the node is lost or has fenced this process. No later call can succeed.
   [[nodiscard]] virtual bool usable() const = 0;
+  /// The node's. It stays mapped when the connection is gone.
+  [[nodiscard]] virtual std::shared_ptr<UndoList> undo_list() const = 0;
 
   /// Any call of the core. The node answers `invalid` to a wrong page, offset or length.
   [[nodiscard]] virtual Answer call(const Call& call, Timeout timeout = {}) = 0;

@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "channel/encoding.h"
+#include "channel/undo_list.h"
 #include "client/connection/caller.h"
 #include "client/connection/held_locks.h"
 #include "system/environment.h"
@@ -64,17 +65,37 @@ Result<std::vector<Fd>> receive_welcome(int socket, const std::string& path, Tim
   return std::move(received->files);
 }
 
-}  // namespace
-
-void leave_farewell(std::uint64_t cluster, const std::function<void(Farewell&)>& fill) {
+/// Those of a Welcome from $FDSM_SOCKET, and last the socket. Empty unless a node of that cluster answers.
+std::vector<Fd> visit_node(std::uint64_t cluster) {
   constexpr Timeout patience = std::chrono::seconds{5};
   const std::string path{environment_variable("FDSM_SOCKET")};
-  const auto socket = connect_to(path, patience);
-  if (!socket) return;
+  auto socket = connect_to(path, patience);
+  if (!socket) return {};
   Welcome welcome;
-  const auto files = receive_welcome(socket->get(), path, patience, welcome);
-  if (!files || welcome.cluster.id != cluster) return;
-  auto head = Region::map((*files)[Welcome::channel].get(), sizeof(Channel) - sizeof(Channel::payloads),
+  auto files = receive_welcome(socket->get(), path, patience, welcome);
+  if (!files || welcome.cluster.id != cluster) return {};
+  files->push_back(std::move(*socket));
+  return std::move(*files);
+}
+
+Result<std::shared_ptr<UndoList>> map_undo_list(const Fd& file) {
+  return Region::map(file.get(), sizeof(UndoList), PROT_READ | PROT_WRITE).map([](Region mapped) {
+    const auto region = std::make_shared<Region>(std::move(mapped));
+    return std::shared_ptr<UndoList>{region, reinterpret_cast<UndoList*>(region->data())};
+  });
+}
+
+}  // namespace
+
+std::shared_ptr<UndoList> fetch_undo_list(std::uint64_t cluster) {
+  const std::vector<Fd> files = visit_node(cluster);
+  return files.empty() ? nullptr : map_undo_list(files[Welcome::undo_list]).value_or(nullptr);
+}
+
+void leave_farewell(std::uint64_t cluster, const std::function<void(Farewell&)>& fill) {
+  const std::vector<Fd> files = visit_node(cluster);
+  if (files.empty()) return;
+  auto head = Region::map(files[Welcome::channel].get(), sizeof(Channel) - sizeof(Channel::payloads),
                           PROT_READ | PROT_WRITE);
   if (!head) return;
   static const Region* const kept = new Region{std::move(*head)};
@@ -155,6 +176,9 @@ Result<> NodeLink::map_files(std::span<Fd> files) {
   FDSM_TRY(table);
   auto channel = Region::map(files[Welcome::channel].get(), sizeof(Channel), PROT_READ | PROT_WRITE);
   FDSM_TRY(channel);
+  auto undo_list = map_undo_list(files[Welcome::undo_list]);
+  FDSM_TRY(undo_list);
+  undo_list_ = std::move(*undo_list);
   table_region_ = std::move(*table);
   *channel_ = std::move(*channel);
   table_ = Holdings{table_region_.data()};

@@ -52,6 +52,7 @@ class NodeLink final : public Connection {
   [[nodiscard]] pid_t lasting_thread() const { return watcher_id_; }
   [[nodiscard]] Duration lease() const override { return welcome_.lease; }
   [[nodiscard]] bool usable() const override { return !inherited() && !lost_ && !channel().fenced; }
+  [[nodiscard]] std::shared_ptr<UndoList> undo_list() const override { return undo_list_; }
 
   [[nodiscard]] Answer call(const Call& call, Timeout timeout = {}) override;
   [[nodiscard]] std::vector<Answer> call_all(std::span<const Call> calls, Timeout timeout = {}) override;
@@ -143,6 +144,7 @@ class NodeLink final : public Connection {
   std::array<FileMark, 4> other_marks_;
   Region table_region_;
   std::shared_ptr<Region> channel_ = std::make_shared<Region>();
+  std::shared_ptr<UndoList> undo_list_;
   Holdings table_;
   Unmapper unmapper_{block_address};
 
@@ -161,5 +163,7 @@ class NodeLink final : public Connection {
 /// Has `fill` write in the Farewell of a new channel to $FDSM_SOCKET, and hangs up. It starts no thread, and
 /// the Farewell stays mapped. Does nothing unless a node of that cluster answers.
 void leave_farewell(std::uint64_t cluster, const std::function<void(Farewell&)>& fill);
+/// In the same way. Null unless such a node answers.
+[[nodiscard]] std::shared_ptr<UndoList> fetch_undo_list(std::uint64_t cluster);
 
 }  // namespace fdsm

@@ -155,7 +155,7 @@ void watch_runtimes() {
 }
 
 Result<> flush_output() {
-  rewritten_files::note_checkpoint();
+  rewritten_files::note_steps();
   return flush_quietly(latest_found()->of_all, 0);
 }
 

@@ -61,6 +61,7 @@ class Hdf5 {
 
   [[nodiscard]] Result<> flush_all(std::size_t processes) const {
     const Hushed hushed{*this};
+    const rewritten_files::Rearrangement writes_metadata;
     Result<> result;
     std::set<std::string> flushed;
     std::set<std::string> left_alone;

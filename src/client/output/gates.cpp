@@ -229,6 +229,7 @@ extern "C" {
       (gate.role == Role::ends_definitions && is_redefined[slot_of(a)].exchange(false)))
     may_move_data.emplace();
   const long result = at<long(long, ...)>(gate.function)(note_call(gate, a), b, c, d, e, f, rest, x, y, z);
+  may_move_data.reset();
   return gate.role == Role::flushes_hdf5 && static_cast<int>(result) >= 0 ? note_flush(gate, a) : result;
 }
 }

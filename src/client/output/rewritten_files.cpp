@@ -9,6 +9,7 @@
 #include "client/output/library_files.h"
 #include "client/output/shared_hdf5_files.h"
 #include "client/output/undo_file.h"
+#include "client/output/writer_guard.h"
 #include "job/participant.h"
 #include "system/files.h"
 
@@ -16,13 +17,12 @@ namespace fdsm::rewritten_files {
 namespace {
 
 constinit std::atomic<bool> has_steps{false};
-constinit std::atomic<pid_t> checkpointer{0};
 constinit std::atomic<bool> is_loaded{false};
-constinit thread_local int rearrangements = 0;
-constinit thread_local bool has_passing_undo = false;
+constinit thread_local Rearrangement* rearrangement = nullptr;
 
 bool may_be_restarted() {
-  return has_steps || job::Ticket::from_environment().value_or(job::Ticket{}).attempt > 1;
+  return has_steps || ListedUndo::rank_has_steps() ||
+         job::Ticket::from_environment().value_or(job::Ticket{}).attempt > 1;
 }
 
 bool has_at(int descriptor, off_t at, std::string_view signature) {
@@ -45,17 +45,25 @@ struct OpenFile {
   bool is_torn = false;  ///< By a write that has failed.
   bool has_no_room_beside = false;
   int sync_failure = 0;  ///< The kernel reports it only once.
-  pid_t rearranger = 0;
   std::optional<UndoFile> undo;
+  ListedUndo listed;
 
   /// Makes an undo file if it needs one.
   [[nodiscard]] Result<> before_change() {
-    is_unsynced = true;
-    if (undo || has_no_room_beside || !may_be_restarted()) return {};
+    const AtExit changed{[&] { is_unsynced = true; }};
+    if (has_no_room_beside || !may_be_restarted()) return {};
     if (!format) format = signature_of(mark.fd());
-    const bool is_passing = format == Format::classic_netcdf || checkpointer != ::getpid();
-    if (!format || (is_passing && rearrangements == 0)) return {};
-    if (!mark.intact() || status_behind(mark.fd()).st_nlink == 0) return {};
+    if (!format || (!undo && (!mark.intact() || status_behind(mark.fd()).st_nlink == 0))) return {};
+    ListedUndo::Hold for_now;
+    ListedUndo::Hold& hold = rearrangement != nullptr ? rearrangement->holds[mark.fd()] : for_now;
+    if (!hold && listed.has_begun()) hold = listed.hold(mark.fd());
+    if (listed.was_ended() || (undo && undo->is_left_behind())) {
+      hold = {};
+      FDSM_TRY(settle(true));
+    }
+    if (undo) return {};
+    if (!hold && format == Format::hdf5) hold = listed.hold(mark.fd());
+    if (!hold && rearrangement == nullptr) return {};
     auto begun = UndoFile::begin(mark.fd(), !is_new);
     if (!begun) {
       const int cause = begun.error().code;
@@ -64,10 +72,24 @@ struct OpenFile {
       return has_no_room_beside || cause == EEXIST ? Result<>{} : fail(begun.error());
     }
     step_in_front_of_exits();
-    rearranger = is_passing ? ::gettid() : 0;
-    has_passing_undo |= is_passing;
     undo = std::move(*begun);
     return {};
+  }
+
+  [[nodiscard]] Result<> sync_if(bool is_due) {
+    if (is_due && is_unsynced && sync_failure == 0 && ::fdatasync(mark.fd()) != 0 && errno != EINVAL)
+      sync_failure = errno;
+    return sync_failure != 0 ? fail_errno("cannot sync " + name, sync_failure) : Result<>{};
+  }
+
+  /// A listed undo file is used again, which needs no sync of its folder. A power cut may then take the file
+  /// back by one more flush, but not past a checkpoint.
+  [[nodiscard]] Result<> note_flush() {
+    if (!undo || !listed.has_begun() || listed.was_ended() || !mark.intact()) return settle(false);
+    FDSM_TRY(sync_if(!is_new));
+    is_unsynced = is_new;
+    is_torn = false;
+    return undo->empty();
   }
 
   /// It is whole. `lasting` asks for a sync even if no checkpoint has needed one yet.
@@ -75,14 +97,13 @@ struct OpenFile {
     if (!mark.intact()) return {};
     if (!format) format = signature_of(mark.fd());
     const bool syncs = format && (lasting || (undo && !is_new));
-    if (syncs && is_unsynced && sync_failure == 0 && ::fdatasync(mark.fd()) != 0 && errno != EINVAL)
-      sync_failure = errno;
-    if (sync_failure != 0) return fail_errno("cannot sync " + name, sync_failure);
+    FDSM_TRY(sync_if(syncs));
     if (undo && ::unlink(undo->path().c_str()) != 0 && errno != ENOENT)
       return fail_errno("cannot remove " + undo->path().string());
     const bool has_changed_folder = undo || is_new;
     undo.reset();
     is_torn = false;
+    const AtExit unlisted{[&] { listed.end(); }};
     if (!syncs) return {};
     if (has_changed_folder && !sync_name(path_behind(mark.fd())))
       return fail_errno("cannot sync the folder of " + name, sync_failure = errno);
@@ -216,6 +237,7 @@ void follow(int descriptor, const char* path, std::optional<Format> format, bool
 /// All that a shared HDF5 writes are its files, though only the first part of each has a signature.
 template <bool is_shared_hdf5>
 int open_file(const char* path, int flags, mode_t mode) {
+  if ((flags & O_ACCMODE) == O_RDWR) writer_guard::before_opening();
   const int descriptor = ::open(path, flags, mode);
   if (descriptor < 0) return descriptor;
   if (Slot* const stale = slot_of(descriptor)) stale->descriptor = Slot::vacant;
@@ -228,6 +250,7 @@ int open_file(const char* path, int flags, mode_t mode) {
     return ::close(descriptor), fail_call(whole.error());
   if (access != O_RDWR || (!format && !is_empty)) return descriptor;
   UndoFile::recover_folder(path_behind(descriptor).parent_path());
+  ListedUndo::find_list();
   follow(descriptor, path, format, is_empty);
   return descriptor;
 }
@@ -267,11 +290,6 @@ void note_steps() {
     UndoFile::recover_folder(std::filesystem::current_path(ignored));
 }
 
-void note_checkpoint() {
-  checkpointer = ::getpid();
-  note_steps();
-}
-
 bool is_hdf5(int descriptor) {
   const off_t length = status_behind(descriptor).st_size;
   for (off_t at = 0; at < length; at = std::max<off_t>(2 * at, 512)) {
@@ -289,12 +307,12 @@ Result<> note_flush(const char* name) {
     if (file.name != name && (status.st_dev != named.st_dev || status.st_ino != named.st_ino))
       return Result<>{};
     is_in_parts = false;
-    return file.settle(false);
+    return file.note_flush();
   }));
   // A part's name has a number for the %d, or an ending.
   const std::string_view stem{name, std::strcspn(name, "%")};
   return for_each_own([&](OpenFile& file) {
-    return is_in_parts && file.name.starts_with(stem) ? file.settle(false) : Result<>{};
+    return is_in_parts && file.name.starts_with(stem) ? file.note_flush() : Result<>{};
   });
 }
 
@@ -312,13 +330,21 @@ void keep_all() {
   }
 }
 
-Rearrangement::Rearrangement() { ++rearrangements; }
+Rearrangement::Rearrangement() {
+  if (rearrangement == nullptr) rearrangement = this;
+}
 
 Rearrangement::~Rearrangement() {
-  if (--rearrangements != 0 || !std::exchange(has_passing_undo, false)) return;
+  if (rearrangement != this) return;
+  rearrangement = nullptr;
+  if (holds.empty()) return;
+  for (auto& [descriptor, hold] : holds) hold = {};
   // A failure comes again at the next checkpoint.
-  std::ignore = for_each_own([](OpenFile& file) {
-    return file.undo && file.rearranger == ::gettid() && !file.is_torn ? file.settle(false) : Result<>{};
+  std::ignore = for_each_own([&](OpenFile& file) {
+    // A checkpoint of this process may be past its flush, while another rank waits for this thread's.
+    const bool may_last = file.listed.has_begun() && !ListedUndo::is_in_own_checkpoint();
+    const bool ends = file.undo && holds.contains(file.mark.fd()) && !may_last && !file.is_torn;
+    return ends ? file.settle(false) : Result<>{};
   });
 }
 

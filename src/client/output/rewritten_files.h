@@ -2,10 +2,11 @@
 // file an UndoFile while it is not whole, and syncs it for a checkpoint.
 #pragma once
 
+#include <map>
 #include <string_view>
 
 #include "client/interpose/loaded_object.h"
-#include "system/result.h"
+#include "client/output/listed_undo.h"
 
 namespace fdsm::rewritten_files {
 
@@ -15,8 +16,6 @@ enum class Format : std::uint8_t { classic_netcdf, hdf5 };
 void watch(const LoadedObject& object);
 /// At a restore or checkpoint. A program that makes neither is left alone.
 void note_steps();
-/// Likewise, and from now on this process's undo files last until a flush.
-void note_checkpoint();
 /// Whether the process has one of those libraries, and whether that has ever opened a file for writing.
 [[nodiscard]] bool has_library();
 [[nodiscard]] bool has_opened_any();
@@ -31,13 +30,15 @@ void note_checkpoint();
 void keep_all();
 
 /// Around a call that may move a classic file's data, or write HDF5's metadata. A classic file has an undo
-/// file only during one. So has any file of a process that takes no checkpoints, since none could end that.
+/// file only during one. So has one that cannot be a ListedUndo. Checkpoints wait for the others.
 class Rearrangement {
  public:
   Rearrangement();
   Rearrangement(const Rearrangement&) = delete;
   Rearrangement& operator=(const Rearrangement&) = delete;
   ~Rearrangement();
+
+  std::map<int, ListedUndo::Hold> holds;  ///< By descriptor, in a thread's outermost.
 };
 
 }  // namespace fdsm::rewritten_files

@@ -6,7 +6,9 @@
 #include "client/interpose/interposed.h"
 #include "client/output/file_bytes.h"
 #include "client/output/library_files.h"
+#include "client/output/listed_undo.h"
 #include "client/output/undo_file.h"
+#include "client/output/writer_guard.h"
 #include "job/participant.h"
 #include "system/files.h"
 
@@ -31,6 +33,7 @@ struct SharedFile {
   Fd own;  ///< Empty if MPI's name for it is no path, or its folder is not writable.
   std::uint64_t whole_length = 0;
   std::optional<UndoFile> undo;
+  ListedUndo listed;
 
   [[nodiscard]] std::filesystem::path undo_path() const { return UndoFile::path_for(own.get()); }
 
@@ -39,11 +42,23 @@ struct SharedFile {
     if (own) ::utimensat(AT_FDCWD, undo_path().c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
   }
 
+  /// It is to go back no further than this.
+  void begin_anew() {
+    undo.reset();
+    listed.end();
+    // A new opening asks a network file system's server.
+    if (own) own.reset(::open(path_behind(own.get()).c_str(), O_RDONLY | O_CLOEXEC));
+    if (own) std::ignore = listed.hold(own.get());
+    whole_length = length_of(own.get());
+  }
+
   [[nodiscard]] Result<> before_change(std::uint64_t from, std::uint64_t until) {
     if (!own) return {};
-    if (from >= std::min(until, whole_length)) return {};
+    if (!listed.has_begun() || listed.was_ended()) begin_anew();
+    const ListedUndo::Hold hold = listed.hold(own.get());
+    if (!hold || from >= std::min(until, whole_length)) return {};
     if (!undo) {
-      auto joined = UndoFile::join(own.get(), whole_length);
+      auto joined = UndoFile::join(own.get());
       FDSM_TRY(joined);
       undo = std::move(*joined);
     }
@@ -54,15 +69,12 @@ struct SharedFile {
   [[nodiscard]] Result<> settle() {
     const auto synced = [&](bool done) { return done ? Result<>{} : fail_errno("cannot sync an HDF5 file"); };
     Result<> result = synced(!own || ::fdatasync(own.get()) == 0);
+    const bool has_joined = std::exchange(undo, {}).has_value();
     mpi("MPI_Barrier", sharers);
-    if (undo) {
-      undo.reset();
-      if (result)
-        result = synced((::unlink(undo_path().c_str()) == 0 || errno == ENOENT) && sync_name(undo_path()));
-    }
-    // A new opening asks a network file system's server.
-    if (own) own.reset(::open(path_behind(own.get()).c_str(), O_RDONLY | O_CLOEXEC));
-    whole_length = length_of(own.get());
+    // It may also be that of an earlier file of this name.
+    if (own && result && (has_joined || is_own_file(undo_path())))
+      result = synced(::unlink(undo_path().c_str()) == 0 ? sync_name(undo_path()) : errno == ENOENT);
+    begin_anew();
     mpi("MPI_Barrier", sharers);
     return result;
   }
@@ -83,6 +95,7 @@ int settle(void* file, int code) {
 int open_file(Handle sharers, const char* path, int mode, Handle hints, void** file) {
   constexpr int read_and_write = 8;
   const bool writes = (mode & read_and_write) != 0;
+  if (writes) writer_guard::before_opening();
   if (const Fd old{::open(path, (writes ? O_RDWR : O_RDONLY) | O_CLOEXEC)}) {
     if (const int code = code_of(UndoFile::recover(old.get()))) return code;
   }
@@ -91,6 +104,7 @@ int open_file(Handle sharers, const char* path, int mode, Handle hints, void** f
   if (code != 0 || !writes || ranks == nullptr ||
       !flushing::all_of_mpi_flush(std::strtoul(ranks, nullptr, 10)))
     return code;
+  ListedUndo::find_list();
   SharedFile& shared = files()[*file] = {sharers, Fd{::open(path, O_RDONLY | O_CLOEXEC)}};
   UndoFile::recover_folder(shared.undo_path().parent_path());
   if (::access(shared.undo_path().parent_path().c_str(), W_OK) != 0) shared.own.reset();
@@ -147,7 +161,7 @@ int sync_file(void* file) { return settle(file, mpi("MPI_File_sync", file)); }
 
 int close_file(void** file) {
   const int settled = settle(*file, 0);
-  files().erase(*file);
+  if (auto closed = files().extract(*file)) closed.mapped().listed.end();
   const int code = mpi("MPI_File_close", file);
   return code != 0 ? code : settled;
 }

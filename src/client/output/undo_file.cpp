@@ -6,6 +6,7 @@
 
 #include <ranges>
 
+#include "channel/undo_list.h"
 #include "client/connection/process.h"
 #include "client/output/file_bytes.h"
 #include "client/output/library_files.h"
@@ -15,7 +16,7 @@
 namespace fdsm {
 namespace {
 
-constexpr const char* ending = ".fdsm-undo";
+constexpr const char* ending = UndoList::ending;
 constexpr std::uint64_t piece_bytes = 64 << 10;
 constexpr std::uint64_t most_pieces_ahead = 256;
 constexpr std::size_t most_witnessed_bytes = 4096;
@@ -44,10 +45,16 @@ UndoFile::Piece UndoFile::Piece::of(std::uint64_t at, std::string_view text) {
 
 std::filesystem::path UndoFile::path_for(int descriptor) { return beside(path_behind(descriptor), ending); }
 
-Result<> UndoFile::make(int flags, std::uint64_t length) {
+Result<> UndoFile::make(int flags) {
   own_.reset(::open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC | flags, 0600));
   if (!own_) return fail_errno("cannot write " + path_.string());
   lock(own_, Holder::writer, F_RDLCK);
+  return {};
+}
+
+void UndoFile::start_from(std::uint64_t length) {
+  is_empty_ = false;
+  head_ = {};
   const job::Ticket ticket = job::Ticket::from_environment().value_or(job::Ticket{});
   head_.cluster = ticket.cluster;
   head_.lineage = lineage;
@@ -58,7 +65,15 @@ Result<> UndoFile::make(int flags, std::uint64_t length) {
     if (at < length) witness = piece_at(at, std::min(most_witnessed_bytes, length - at));
     at += length / head_.witnesses.size();
   }
-  is_saved_.resize((length + piece_bytes - 1) / piece_bytes);
+  is_saved_.assign((length + piece_bytes - 1) / piece_bytes, false);
+}
+
+Result<> UndoFile::empty() {
+  if (is_empty_) return {};
+  if (!own_) own_.reset(::open(path_.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+  if (own_ ? ::ftruncate(own_.get(), 0) != 0 : errno != ENOENT)
+    return fail_errno("cannot empty " + path_.string());
+  is_empty_ = true;
   return {};
 }
 
@@ -66,15 +81,20 @@ Result<UndoFile> UndoFile::begin(int descriptor, bool durable) {
   UndoFile undo{descriptor};
   undo.durable_ = durable;
   ::unlink(undo.path_.c_str());
-  FDSM_TRY(undo.make(O_EXCL, length_of(descriptor)));
+  FDSM_TRY(undo.make(O_EXCL));
   return undo;
 }
 
-Result<UndoFile> UndoFile::join(int descriptor, std::uint64_t length) {
+Result<UndoFile> UndoFile::join(int descriptor) {
   UndoFile undo{descriptor};
   undo.durable_ = true;
-  FDSM_TRY(undo.make(0, length));
+  FDSM_TRY(undo.make(0));
   if (!is_own_file(undo.path_)) return fail_errno("cannot write " + undo.path_.string(), EACCES);
+  lock(undo.own_, Holder::mender, F_WRLCK);  // Until the end of its first turn.
+  const auto text = read_at(undo.own_.get(), 0, sizeof(Head));
+  if (!text) return fail_errno("cannot read " + undo.path_.string());
+  const auto head = from_stored<Head>(*text);
+  undo.start_from(head ? head->length : length_of(descriptor));
   undo.head_.length_after = UINT64_MAX;
   if (!write_at(undo.own_.get(), 0, stored(undo.head_)) || ::fcntl(undo.own_.get(), F_SETFL, O_APPEND) != 0)
     return fail_errno("cannot write " + undo.path_.string());
@@ -85,6 +105,8 @@ Result<UndoFile> UndoFile::join(int descriptor, std::uint64_t length) {
 Result<> UndoFile::save_in_turn(std::uint64_t from, std::uint64_t until) {
   lock(own_, Holder::mender, F_WRLCK);
   const AtExit unlocked{[&] { lock(own_, Holder::mender, F_UNLCK); }};
+  // A checkpoint has ended it.
+  if (status_behind(own_.get()).st_nlink == 0) return {};
   const std::uint64_t length = length_of(own_.get());
   while (read_until_ < length) {
     const auto text = read_at(own_.get(), read_until_, sizeof(Piece));
@@ -129,6 +151,7 @@ Result<> UndoFile::save(std::uint64_t from, std::uint64_t until) {
 Result<> UndoFile::before_change(std::uint64_t from, std::uint64_t until, std::uint64_t length) {
   if (!own_) own_.reset(::open(path_.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
   if (!own_) return errno == ENOENT ? Result<>{} : fail_errno("cannot write " + path_.string());
+  if (is_empty_) start_from(length_of(descriptor_));
   head_.length_after = length;
   for (Piece& witness : head_.witnesses) {
     if (from < witness.at + witness.bytes && witness.at < until) witness = {};

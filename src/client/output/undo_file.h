@@ -13,13 +13,13 @@
 
 namespace fdsm {
 
-/// It exists from the first change of a whole file until that is whole again. For one thread at a time.
+/// It holds bytes from the first change of a whole file until that is whole again. For one thread at a time.
 class UndoFile {
  public:
   /// Unless it is `durable`, it bears only the loss of its process, and not that of the host.
   [[nodiscard]] static Result<UndoFile> begin(int descriptor, bool durable);
-  /// One that several processes fill, for a file that was whole at that length. It takes only save_in_turn().
-  [[nodiscard]] static Result<UndoFile> join(int descriptor, std::uint64_t length);
+  /// One that several processes fill. It takes only save_in_turn().
+  [[nodiscard]] static Result<UndoFile> join(int descriptor);
   [[nodiscard]] static std::filesystem::path path_for(int descriptor);
   /// For one that has just been opened. Undoes the changes of a writer who has been killed.
   [[nodiscard]] static Result<> recover(int descriptor);
@@ -31,6 +31,10 @@ class UndoFile {
   /// After either, with the bytes that were written.
   void after_change(std::uint64_t at, std::string_view written);
   [[nodiscard]] Result<> save_in_turn(std::uint64_t from, std::uint64_t until);
+  /// The file is whole again, and is to go back no further than this.
+  [[nodiscard]] Result<> empty();
+  /// It is empty, and the file has another name by now.
+  [[nodiscard]] bool is_left_behind() const { return is_empty_ && path_for(descriptor_) != path_; }
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
 
@@ -63,7 +67,8 @@ class UndoFile {
   };
 
   explicit UndoFile(int descriptor) : descriptor_(descriptor), path_(path_for(descriptor)) {}
-  [[nodiscard]] Result<> make(int flags, std::uint64_t length);
+  [[nodiscard]] Result<> make(int flags);
+  void start_from(std::uint64_t length);
   [[nodiscard]] Result<> before_change(std::uint64_t from, std::uint64_t until, std::uint64_t length);
   [[nodiscard]] Result<> save(std::uint64_t from, std::uint64_t until);
   [[nodiscard]] Piece piece_at(std::uint64_t at, std::uint64_t bytes) const;
@@ -78,6 +83,7 @@ class UndoFile {
   std::filesystem::path path_;
   Fd own_;
   Head head_;
+  bool is_empty_ = true;
   bool durable_ = false;
   bool has_durable_name_ = false;
   std::vector<bool> is_saved_;  ///< For each piece.

@@ -1,5 +1,6 @@
 #include "client/output/writer_guard.h"
 
+#include <climits>
 #include <mutex>
 
 #include "client/mapping.h"
@@ -15,6 +16,8 @@ struct State {
   std::mutex mutex;
   const NodeLink* link = nullptr;
   std::optional<job::Ticket> ticket;
+  std::array<char, PATH_MAX> socket{};
+  bool is_wanted = false;
   bool sees_new_threads = false;
   bool is_relieved = false;
   std::atomic<bool> keeps_file = false;
@@ -24,7 +27,7 @@ constinit State state;
 [[maybe_unused]] const bool ends_in_children = run_in_children([] { new (&state) State; });
 
 Result<> stand() {
-  if (state.link == nullptr) return {};
+  if (state.link == nullptr || !state.is_wanted) return {};
   state.link->channel().writes_files = true;
   if (state.is_relieved || state.guard != nullptr) return {};
   auto guard = Guard::start(*state.link, -1, state.sees_new_threads, [] { return state.link->usable(); });
@@ -38,13 +41,29 @@ void stand_again() {
     end_process("its kept files have lost their guard: ", stands.error().message);
 }
 
+void note_link(const NodeLink& link) {
+  if (state.link != nullptr) return;
+  state.link = &link;
+  state.ticket = job::Ticket::from_environment();
+  state.socket = {};
+  link.socket_path().native().copy(state.socket.data(), state.socket.size() - 1);
+}
+
+void stand_alone() {
+  Outcome outcome{};
+  auto own = NodeLink::open(state.socket.data(), outcome, Timeout{}, NodeLink::Role::command);
+  if (!own || !job::Participant{*own}.enter(state.ticket))
+    end_process("it has lost its node: ", last_error());
+  delete std::exchange(state.guard, nullptr);
+  state.link = own.release();
+  stand_again();
+}
+
 Result<> begin_with(const NodeLink& link, const Result<bool>& sees_new_threads) {
   const std::lock_guard lock{state.mutex};
   if (!sees_new_threads || !link.is_rank()) return {};
-  if (state.link == nullptr) {
-    state.link = &link;
-    state.ticket = job::Ticket::from_environment();
-  }
+  note_link(link);
+  state.is_wanted = true;
   state.sees_new_threads = *sees_new_threads;
   return stand();
 }
@@ -59,11 +78,25 @@ Result<> begin(const NodeLink& link) {
 }
 
 Result<> begin_for_formats(const NodeLink& link) {
+  if (!link.is_rank() || link.channel().writes_files) return {};
   // A mapping's guard ends with the detach, and files are often closed after that.
-  const bool may_write =
-      Mapping::current() == nullptr ? rewritten_files::has_library() : rewritten_files::has_opened_any();
-  if (!may_write || !link.is_rank() || link.channel().writes_files) return {};
-  return begin_with(link, prepare_for_guard());
+  if (Mapping::current() == nullptr ? rewritten_files::has_library() : rewritten_files::has_opened_any())
+    return begin_with(link, prepare_for_guard());
+  const std::lock_guard lock{state.mutex};
+  note_link(link);
+  return {};
+}
+
+void before_opening() {
+  std::unique_lock lock{state.mutex};
+  if (!state.ticket || (state.is_wanted && state.link != nullptr)) return;
+  lock.unlock();
+  const Result<bool> sees_new_threads = prepare_for_guard();
+  if (!sees_new_threads) return;
+  lock.lock();
+  state.is_wanted = true;
+  state.sees_new_threads = *sees_new_threads;
+  state.link == nullptr ? stand_alone() : stand_again();
 }
 
 Relief::Relief() {
@@ -80,14 +113,8 @@ Relief::~Relief() {
 
 void outlive(const NodeLink& link) {
   const std::lock_guard lock{state.mutex};
-  if (state.link != &link || !(state.keeps_file || rewritten_files::has_opened_any())) return;
-  Outcome outcome{};
-  auto own = NodeLink::open(link.socket_path().c_str(), outcome, Timeout{}, NodeLink::Role::command);
-  if (!own || !job::Participant{*own}.enter(state.ticket))
-    end_process("it has lost its node: ", last_error());
-  delete std::exchange(state.guard, nullptr);
-  state.link = own.release();
-  stand_again();
+  if (state.link == &link && state.is_wanted && (state.keeps_file || rewritten_files::has_opened_any()))
+    stand_alone();
 }
 
 void end_with(const NodeLink& link) {

@@ -11,6 +11,9 @@ namespace fdsm::writer_guard {
 [[nodiscard]] Result<> begin(const NodeLink& link);
 /// At each restore and checkpoint, for one that may write NetCDF or HDF5 files with no other guard.
 [[nodiscard]] Result<> begin_for_formats(const NodeLink& link);
+/// Before such a file is opened for writing. After a detach it waits for the node, and ends the process if
+/// its attempt is over.
+void before_opening();
 
 /// A mapping has one of these for as long as it has its own guard.
 class Relief {

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "channel/undo_list.h"
 #include "launch/cluster/whereabouts.h"
 #include "launch/departure.h"
 #include "launch/join/enlistment.h"
@@ -222,6 +223,8 @@ class Member {
       JOB_TRY(saved);
       if (saved->value >= record.attempt)
         return job::refuse(fmt::format("the last stores of rank {} were lost", rank_));
+      if (const Result<> kept = connection_.undo_list()->finish({record.attempt, rank_}); !kept)
+        return job::refuse(blame({Casualty::Cause::failure, 1, kept.error().message}));
       if (report && !report->attached)
         JOB_TRY(enlistment_.submit(job::NoteUnattached{record.attempt, rank_, was_wrapper_}));
       JOB_TRY(enlistment_.report_done());
