@@ -8,8 +8,11 @@
 
 short seated[MOVES + 1]; /* The hosts of each view, a bit each. */
 byte stored[HOSTS];      /* The newest view on each disk. Everybody knows the first. */
+byte sealed[HOSTS];      /* And the last move that it has a seal for. */
+byte unaware = HOSTS;
 byte newest;
 short holders, silent;
+short named[HOSTS], awaited; /* The hosts of that move, and of all that a start hears of. */
 byte host, count, absent;
 
 inline count_of(set) {
@@ -17,28 +20,42 @@ inline count_of(set) {
   for (host : 0 .. HOSTS - 1) { count = count + IN(set, host) }
 }
 
-/* The record reaches three of the four that stay. The leaver may never hear of it. */
+/* All but one of the new set seal, the newcomer among them, and three get the record. The leaver may never hear
+ * of it. */
 inline move() {
-  byte leaver, newcomer, missed;
+  byte leaver, newcomer, missing;
   select(leaver : 0 .. HOSTS - 1);
   IN(seated[newest], leaver);
   /* A former keeper, or the next of the hosts that never were one. */
   select(newcomer : 0 .. 5 + newest);
   !IN(seated[newest], newcomer);
   seated[newest + 1] = seated[newest] & ~(1 << leaver) | (1 << newcomer);
+  select(missing : 0 .. HOSTS);
+  missing == HOSTS || IN(seated[newest + 1], missing);
+  /* The first keepers are all alike. */
+  newest > 0 || (leaver == 4 && missing >= 3);
+#ifndef NO_SEAL_OF_NEWCOMER
+  missing != newcomer;
+#endif
+#ifndef NO_NEWS_OF_MOVES
+  missing == HOSTS || missing != unaware;
+#endif
+  unaware = missing;
   newest++;
+  count = 0;
   for (host : 0 .. HOSTS - 1) {
     if
-    :: !IN(seated[newest], host)
-    :: IN(seated[newest], host) -> stored[host] = newest
-    :: IN(seated[newest], host) && (host == newcomer || !missed) ->
-#ifndef NO_NEWS_OF_MOVES
-       stored[host] + 1 == newest;
-#endif
-       missed = missed || host != newcomer
+    :: !IN(seated[newest], host) || host == missing
+    :: else ->
+       sealed[host] = newest;
+       if
+       :: count < 3 -> count++; stored[host] = newest
+       :: skip
+       fi
     fi
   }
-  leaver = 0; newcomer = 0; missed = 0
+  count == 3;
+  leaver = 0; newcomer = 0; missing = 0
 }
 
 inline save() {
@@ -58,12 +75,12 @@ inline lose_power(view) {
   for (host : 0 .. HOSTS - 1) {
     if
     :: absent < 3 -> absent++; silent = silent | (1 << host)
-    :: stored[host] <= view
+    :: stored[host] <= view -> awaited = awaited | named[host]
     :: !IN(seated[newest], host) || count < 2 ->
        count = count + IN(seated[newest], host);
        holders = holders & ~(1 << host)
     fi;
-    stored[host] = 0
+    stored[host] = 0; named[host] = 0
   }
 }
 
@@ -74,6 +91,9 @@ inline open(view) {
   count <= 1;
 #else
   count == 0;
+#endif
+#ifndef NO_WAIT_FOR_MOVERS
+  (silent & awaited) == 0;
 #endif
   count_of(silent);
 #ifdef NO_THIRD_ANSWER
@@ -93,6 +113,11 @@ init {
   od;
   atomic {
     select(view : 0 .. newest);
+    for (host : 0 .. HOSTS - 1) {
+      named[host] = (sealed[host] > view && stored[host] <= view -> seated[sealed[host] - 1] | seated[sealed[host]] : 0);
+      sealed[host] = 0
+    }
+    unaware = 0;
     /* States that differ only in the other views are alike from here on. */
     for (host : 0 .. MOVES) { seated[host] = (host == view || host == newest -> seated[host] : 0) }
     for (host : 0 .. HOSTS - 1) { stored[host] = (stored[host] > view -> newest : 0) }

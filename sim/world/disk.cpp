@@ -31,9 +31,10 @@ void FakeDisk::erase(Handle handle) {
   append(Erase{handle});
 }
 
-void FakeDisk::put_seal(ShardId shard, Generation sealed, const Era& era, const Starts& starts) {
+void FakeDisk::put_seal(ShardId shard, Generation sealed, const Era& era, const Starts& starts,
+                        const Moves& moves) {
   machine_.trace("disk seal s{} g{:x}", raw(shard), raw(sealed));
-  append(Seal{shard, sealed, era, starts});
+  append(Seal{shard, sealed, era, starts, moves});
   machine_.cluster().witness().sealed(shard, sealed);
 }
 
@@ -164,6 +165,7 @@ Recovered FakeDisk::recover() {
       shards[seal->shard].sealed = seal->sealed;
       shards[seal->shard].era = seal->era;
       shards[seal->shard].starts = seal->starts;
+      shards[seal->shard].moves = seal->moves;
     } else if (const auto* accept = std::get_if<Accept>(&entry)) {
       shards[accept->shard].record = accept->record;
     } else if (const auto* handovers = std::get_if<Handovers>(&entry)) {

@@ -24,6 +24,7 @@ class FakeDisk final : public Disk {
     Generation sealed;
     Era era;
     Starts starts;
+    Moves moves;
   };
   struct Accept {
     ShardId shard;
@@ -45,7 +46,8 @@ class FakeDisk final : public Disk {
 
   void put(const Extent& extent, std::span<Handle> handles) override;
   void erase(Handle handle) override;
-  void put_seal(ShardId shard, Generation sealed, const Era& era, const Starts& starts) override;
+  void put_seal(ShardId shard, Generation sealed, const Era& era, const Starts& starts,
+                const Moves& moves) override;
   void put_record(ShardId shard, const Record& record) override;
   void put_handovers(std::uint32_t count) override;
   void commit(std::uint64_t ticket) override;

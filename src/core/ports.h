@@ -138,7 +138,8 @@ struct StoredShard {
   Generation sealed{};
   Era era;        ///< Of its seal.
   Record record;  ///< Its generation is zero if there is none.
-  Starts starts;  ///< Of its seal too.
+  Starts starts;  ///< Of its seal too,
+  Moves moves;    ///< like these.
 };
 
 /// What a node finds on its disk when it starts. It may include versions that were erased.
@@ -173,7 +174,8 @@ class Disk {
   /// That version could not be loaded. A start must find it all the same, and its bytes may yet read right.
   virtual void set_aside(Handle /*handle*/, const PageVersion& /*subject*/) {}
   /// Each replaces the shard's last one. A seal also notes the era.
-  virtual void put_seal(ShardId shard, Generation sealed, const Era& era, const Starts& starts) = 0;
+  virtual void put_seal(ShardId shard, Generation sealed, const Era& era, const Starts& starts,
+                        const Moves& moves) = 0;
   virtual void put_record(ShardId shard, const Record& record) = 0;
   /// Leads to Engine::committed once all earlier writes are durable. Tickets rise.
   virtual void commit(std::uint64_t ticket) = 0;

@@ -179,6 +179,7 @@ struct Seat {
 using Seats = std::array<Seat, keeper_count>;
 
 inline constexpr NodeId no_writer{0xffff};
+inline constexpr std::uint8_t no_seat = keeper_count;
 
 /// What one reset decided about a shard.
 struct View {
@@ -191,6 +192,16 @@ struct View {
   Generation unanimous{};
   /// The node that was given a seat for writing it. That one's group should keep the shard from then on.
   NodeId writer = no_writer;
+  /// The seat of the keeper whose disk may know nothing of the last move. It must not miss the next one too.
+  std::uint8_t unaware = no_seat;
+};
+
+/// What one keeper's disk knows of resets that move a seat, apart from their records.
+struct Moves {
+  Generation opened{};  ///< Its last record that it has seen open. That settles every move up to there.
+  Generation last{};    ///< The last move that it took part in.
+  std::vector<NodeId> movers{};  ///< The keepers before and after each move that it has not seen settled.
+  bool operator==(const Moves&) const = default;
 };
 
 /// The last resets of all five that one keeper took part in, oldest first. A copy of the cluster has others.

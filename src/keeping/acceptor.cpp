@@ -158,7 +158,9 @@ void Keeper::answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generat
                        .seats_before = kept.seats_before,
                        .knows_start = knows_start(kept),
                        .recorded = kept.shelf.recorded().generation,
-                       .unanimous = kept.shelf.recorded().unanimous};
+                       .unanimous = kept.shelf.recorded().unanimous,
+                       .knows_seats = kept.shelf.recorded().seats == kept.recalled_from.seats &&
+                                      kept.seats_ticket <= committed_};
   // A writer that has lapsed in a young generation may still hold locks under its lease on the one before.
   if (context_.now > kept.served_since + context_.lease_with_drift()) answer.served = kept.served.generation;
   for (const auto& [tenant, registration] : kept.tenants) {
@@ -184,6 +186,7 @@ void Keeper::on(Peer from, const msg::Seal& seal) {
     if (!seat_of(kept->recalled_from.seats, context_.self.node)) take_seat(seal.shard, *kept);
     kept->sealed = seal.generation;
     note_starts(*kept, seal, context_.self.node);
+    note_move(*kept, seal.generation, seal.movers);
     store_seal(seal.shard, *kept);
   }
   msg::Sealed sealed{seal.shard, seal.generation};
@@ -206,7 +209,8 @@ void Keeper::take_seat(ShardId id, KeptShard& kept) {
 }
 
 bool Keeper::prepared(const KeptShard& kept) {
-  return kept.seated_by > kept.shelf.recorded().generation && knows_start(kept);
+  return kept.seated_by > kept.shelf.recorded().generation && kept.seats_before == kept.recalled_from.seats &&
+         knows_start(kept);
 }
 
 bool Keeper::intact(const KeptShard& kept) const {
@@ -239,6 +243,8 @@ void Keeper::on(Peer from, const msg::Accept& accept) {
       run.for_each([&](PageId page) { record.versions.push_back({page, run.version}); });
     overwrite_found_eras();
     kept.found_era.reset();
+    if (note_move(kept, view.generation, accept.movers)) store_seal(accept.shard, kept);
+    if (kept.shelf.recorded().seats != view.seats) kept.seats_ticket = ticket_;
     context_.ports.disk.put_record(accept.shard, record);
     kept.shelf.apply(record);
     directory_.learn(accept.shard, view);
@@ -257,6 +263,7 @@ void Keeper::on(Peer from, const msg::Open& open) {
     kept->reminded_at = context_.now;
     kept->lapsed = open.lapsed;
     if (admitted) kept->admitted = generation;
+    note_opening(open.shard, *kept);
   }
   directory_.learn(open.shard, open.view);
   if (kept == nullptr || !keeping_) return;
@@ -265,7 +272,10 @@ void Keeper::on(Peer from, const msg::Open& open) {
     if (!counts(open.shard) || kept->shelf.recorded().generation != generation) return;
     // Those who asked before it counted would otherwise wait for their timers.
     answer_waiting(open.shard, *kept);
-    links_.post(from.node, msg::Accepted{open.shard, generation, true});
+    // Once the shard is called whole, the leaver may be switched off, so no start may wait for it.
+    const msg::Accepted caught_up{open.shard, generation, true};
+    if (kept->opening_ticket > committed_) return reply_when_durable(from.node, caught_up);
+    links_.post(from.node, caught_up);
   } else if (open.mended && generation >= std::max(kept->promised, directory_.view(open.shard).generation) &&
              generation > kept->shelf.recorded().generation) {
     // The record stays, so that nobody can revive the old set of keepers through this one.

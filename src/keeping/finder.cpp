@@ -25,6 +25,11 @@ Finder::Finder(Context& context, Links& links, Directory& directory, const Keepe
   });
 }
 
+void Finder::Search::take(const Moves& moves) {
+  opened = std::max(opened, moves.opened);
+  for (const NodeId node : moves.movers) movers[node] = std::max(movers[node], moves.last);
+}
+
 Finder::Search& Finder::search(ShardId shard, Reach reach) {
   const Search fresh{.began = context_.now, .seating = seating_of(directory_.view(shard))};
   Search& search = searches_.try_emplace(shard, fresh).first->second;
@@ -55,8 +60,14 @@ void Finder::seek(ShardId shard, bool forgetful) {
 }
 
 bool Finder::canvass(ShardId shard) {
-  search(shard, Reach::all);
+  search(shard, Reach::all).take(keeper_.moves(shard));
   return canvassed(shard);
+}
+
+bool Finder::moving(ShardId shard, NodeId node) const {
+  const auto search = searches_.find(shard);
+  return search != searches_.end() && search->second.movers.contains(node) &&
+         search->second.movers.at(node) > search->second.opened;
 }
 
 std::size_t Finder::retiring(ShardId shard) const {
@@ -69,6 +80,7 @@ std::size_t Finder::retiring(ShardId shard) const {
 
 bool Finder::canvassed(ShardId shard) const {
   std::vector<NodeId> silent = unanswered(shard);
+  if (std::ranges::any_of(silent, [&](NodeId node) { return moving(shard, node); })) return false;
   if (directory_.most_seats_of(shard, silent) <= spare_keepers) return true;
   std::erase_if(silent, [&](NodeId node) { return context_.host(node).retired; });
   return directory_.most_seats_of(shard, silent) + retiring(shard) <= spare_keepers;
@@ -85,16 +97,18 @@ bool Finder::answered_since(NodeId node, Time time) const {
   return node == context_.self.node || (answer != answered_.end() && answer->second >= time);
 }
 
-std::vector<NodeId> Finder::unanswered(ShardId shard) const {
+bool Finder::has_answered(ShardId shard, NodeId node) const {
   const auto search = searches_.find(shard);
-  const Time since = search == searches_.end() ? never : search->second.canvassed_since;
+  return answered_since(node, search == searches_.end() ? never : search->second.canvassed_since);
+}
+
+std::vector<NodeId> Finder::unanswered(ShardId shard) const {
   const bool all_handed_over = retiring(shard) == 0;
   std::vector<NodeId> nodes;
   for (std::size_t index = 0; index < context_.hosts.size(); ++index) {
     const auto node = static_cast<NodeId>(index);
-    if (!(context_.host(node).retired && all_handed_over) && !context_.host(node).lost &&
-        !answered_since(node, since))
-      nodes.push_back(node);
+    if (context_.host(node).lost || has_answered(shard, node)) continue;
+    if (!(context_.host(node).retired && all_handed_over) || moving(shard, node)) nodes.push_back(node);
   }
   return nodes;
 }
@@ -155,9 +169,12 @@ void Finder::on(Peer from, const msg::Seek& seek) {
   for (const auto& [shard, seating] : seek.shards) {
     if (raw(shard) >= context_.layout.shards()) continue;
     const View& view = directory_.view(shard);
-    if (seating_of(view) > seating &&
-        (seek.shards.size() <= longest_open_question || seat_of(view.seats, context_.self.node)))
+    // The seats that it asks about may be those of a move that was never chosen.
+    if (seating_of(view) != seating && view.generation > seating &&
+        (seek.shards.size() <= longest_open_question || seat_of(view.seats, context_.self.node) ||
+         keeper_.remembers(shard)))
       found.views.push_back({shard, view});
+    if (Moves moves = keeper_.moves(shard); moves != Moves{}) found.kept.push_back({shard, std::move(moves)});
     if (found.handovers != 0 && keeper_.remembers(shard)) found.handed_over.push_back(shard);
   }
   links_.post(from.node, std::move(found));
@@ -167,6 +184,9 @@ void Finder::on(Peer from, const msg::Found& found) {
   if (found.asked_at <= context_.now) answered_[from.node] = std::max(answered_[from.node], found.asked_at);
   for (const auto& [shard, view] : found.views) {
     if (raw(shard) < context_.layout.shards()) directory_.learn(shard, view);
+  }
+  for (const auto& [shard, moves] : found.kept) {
+    if (const auto search = searches_.find(shard); search != searches_.end()) search->second.take(moves);
   }
   for (const ShardId shard : found.handed_over) {
     if (const auto search = searches_.find(shard); search != searches_.end())

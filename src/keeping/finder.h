@@ -20,8 +20,10 @@ class Finder {
   /// and more of them if this node is `forgetful`: a first keeper that may have lost its record.
   void seek(ShardId shard, bool forgetful = false);
   /// Asks every host, for as long as it is called. True once all but two have answered and know of no later
-  /// keepers: of those, at least three would know. Retired hosts count until they have handed over.
+  /// keepers: of those, at least three would know. Retired hosts count until they have handed over. No host
+  /// of a move is passed over while its outcome is unknown.
   [[nodiscard]] bool canvass(ShardId shard);
+  [[nodiscard]] bool has_answered(ShardId shard, NodeId node) const;
   /// The hosts whose answers that canvass lacks.
   [[nodiscard]] std::vector<NodeId> unanswered(ShardId shard) const;
   /// Three of the keepers that it had, as far as this node knows, were declared lost.
@@ -46,12 +48,18 @@ class Finder {
     Reach reach = Reach::one;
     Time canvassed_since = never;
     Time ended_at{};
-    std::uint32_t handovers = 0;  ///< The most that another host has vouched for.
+    std::uint32_t handovers = 0;            ///< The most that another host has vouched for.
+    Generation opened{};                    ///< As in Moves, of all that have answered.
+    std::map<NodeId, Generation> movers{};  ///< With the last move of each.
+
+    void take(const Moves& moves);
   };
 
   Search& search(ShardId shard, Reach reach);
   /// How many of the retired hosts may still keep it. Nobody knows which.
   [[nodiscard]] std::size_t retiring(ShardId shard) const;
+  /// It has a part in a move that nobody has seen settled.
+  [[nodiscard]] bool moving(ShardId shard, NodeId node) const;
   [[nodiscard]] bool canvassed(ShardId shard) const;
   [[nodiscard]] bool deserted(const View& view) const;
   [[nodiscard]] bool answered_since(NodeId node, Time time) const;

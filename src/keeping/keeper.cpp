@@ -44,6 +44,7 @@ Keeper::Keeper(Context& context, Links& links, Directory& directory, const Recov
     kept.promised = kept.sealed = std::max(stored.sealed, stored.record.view.generation);
     directory.learn(stored.shard, kept.shelf.recorded());
     kept.starts = stored.starts;
+    kept.moves = stored.moves;
     kept.found_era = stored.record.era;
     if (std::ranges::count(found_eras_, stored.era) == 0) found_eras_.push_back(stored.era);
   }
@@ -241,7 +242,7 @@ void Keeper::review_tenants() {
 }
 
 void Keeper::store_seal(ShardId id, const KeptShard& kept) {
-  context_.ports.disk.put_seal(id, kept.sealed, context_.era, kept.starts);
+  context_.ports.disk.put_seal(id, kept.sealed, context_.era, kept.starts, kept.moves);
   stored_era_ = context_.era;
   if (std::exchange(storing_attempt_, context_.era.started) < context_.era.started) attempt_ticket_ = ticket_;
 }

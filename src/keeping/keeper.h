@@ -37,12 +37,15 @@ struct KeptShard {
   std::vector<Incarnation> lapsed;  ///< The writers that it found gone.
   Generation promised{};
   Generation sealed{};
-  Starts starts;           ///< Stored with the seal.
+  Starts starts;           ///< Stored with the seal,
+  Moves moves;             ///< like these.
   Peer steward;            ///< The one that it promised.
   View recalled_from;      ///< What that one builds on.
   Generation seated_by{};  ///< As in msg::Recalled.
   Seats seats_before{};
-  std::uint64_t offer_ticket = 0;  ///< Of the seal that prepared it for that seat.
+  std::uint64_t offer_ticket = 0;    ///< Of the seal that prepared it for that seat.
+  std::uint64_t seats_ticket = 0;    ///< Of its first record with the present seats.
+  std::uint64_t opening_ticket = 0;  ///< Of the seal which says that the last move is over.
   Time promised_at{};
   Time recall_heard_at{};
   Time next_vacate{};
@@ -117,6 +120,7 @@ class Keeper {
   /// How many of the retired hosts have left, for good, each shard that it `remembers`.
   [[nodiscard]] std::uint32_t handovers() const { return handovers_; }
   [[nodiscard]] bool remembers(ShardId shard) const;
+  [[nodiscard]] Moves moves(ShardId shard) const;
   /// Its tenants take long to recall.
   [[nodiscard]] bool crowded(const KeptShard& kept) const {
     return std::max(kept.tenants.size(), subscribers_.count()) > context_.settings.crowd;
@@ -178,6 +182,10 @@ class Keeper {
   /// Ends a registration for good if its lease has run out.
   bool over(Peer tenant, Registration& registration);
   [[nodiscard]] bool misses(const KeptShard& kept, Peer tenant, const Registration& registration) const;
+  /// True if that is news, which its next seal stores.
+  static bool note_move(KeptShard& kept, Generation move, std::span<const NodeId> movers);
+  /// The generation of its record has opened.
+  void note_opening(ShardId id, KeptShard& kept);
   void take_seat(ShardId id, KeptShard& kept);
   /// It has sealed as a newcomer, and another such seal would add nothing that a start needs.
   [[nodiscard]] static bool prepared(const KeptShard& kept);

@@ -16,7 +16,11 @@ Reset::Reset(Context& context, Links& links, Directory& directory, Finder& finde
       finder_(finder),
       shard_(shard),
       base_(directory.view(shard)),
-      view_{.generation = generation, .steward = context.self, .seats = base_.seats, .writer = base_.writer},
+      view_{.generation = generation,
+            .steward = context.self,
+            .seats = base_.seats,
+            .writer = base_.writer,
+            .unaware = base_.unaware},
       replacement_(replacement),
       gathers_(gathers),
       rush_(rush),
@@ -44,8 +48,19 @@ void Reset::enter(Phase phase) {
 msg::Seal Reset::seal_for(const Member& member) const {
   const auto ahead = std::ranges::count_if(
       members_, [&](const Member& other) { return other.recalled.unanimous > member.recalled.unanimous; });
-  return {shard_, view_.generation, member.peer.incarnation,
-          static_cast<std::size_t>(ahead) >= quorum || out_of_line(member), cold_};
+  return {shard_,
+          view_.generation,
+          member.peer.incarnation,
+          static_cast<std::size_t>(ahead) >= quorum || out_of_line(member),
+          cold_,
+          movers()};
+}
+
+std::vector<NodeId> Reset::movers() const {
+  if (!outgoing_) return {};
+  std::vector nodes{*outgoing_};
+  for (const Seat& seat : view_.seats) nodes.push_back(seat.node);
+  return nodes;
 }
 
 void Reset::remind() {
@@ -176,7 +191,13 @@ std::optional<std::size_t> Reset::newcomer() const {
 // two losses. So five that have restarted can never show by themselves that the shard is still theirs.
 bool Reset::still_its_keepers() {
   const auto is_new = [](const Member& member) { return member.recalled.first_start; };
-  if (std::ranges::all_of(std::span(members_).first(keeper_count), is_new) || finder_.canvass(shard_))
+  const auto has_told = [&](const Member& member) {
+    return !member.answered() || context_.host(member.peer.node).lost ||
+           finder_.has_answered(shard_, member.peer.node);
+  };
+  const auto seated = std::span(members_).first(keeper_count);
+  if (std::ranges::all_of(seated, is_new) ||
+      (finder_.canvass(shard_) && std::ranges::all_of(seated, has_told)))
     return true;
   obstacle_ = {shard_, finder_.unanswered(shard_)};
   return false;
@@ -332,18 +353,18 @@ bool Reset::return_to_recorded_seats() {
   }
   view_.seats = recorded.seats;
   view_.writer = recorded.writer;
+  view_.unaware = recorded.unaware;
   replacement_.reset();
   enter(Phase::recalling);
   return true;
 }
 
-// Without its seal, a blank newcomer would pass for a lost disk, and too few might know the view's start.
-bool Reset::lacks_newcomer() const {
-  if (!outgoing_) return false;
-  const Member& newcomer = members_[replacement_->seat];
-  if (newcomer.sealed || newcomer.recalled.prepared) return false;
-  return !newcomer.recalled.intact ||
-         std::ranges::count_if(members_, [](const Member& member) { return !member.sealed; }) > 1;
+// A start that passes over two hosts must hear of this move from a third. Without its seal, a blank newcomer
+// would also pass for a lost disk.
+bool Reset::lacks_seal_of(const Member& member) const {
+  if (!outgoing_ || member.sealed || context_.host(member.peer.node).lost) return false;
+  if (member.peer.node == replacement_->by) return !member.recalled.prepared;
+  return seat_of(base_.seats, member.peer.node) == base_.unaware && !member.recalled.knows_seats;
 }
 
 bool Reset::only_old_set_has_sealed() const {
@@ -357,7 +378,9 @@ void Reset::try_choosing() {
   const bool all_heard = std::ranges::all_of(members_, [&](const Member& member) {
     return member.sealed || !member.answered() || !links_.can_keep(member.peer.node);
   });
-  const bool needed = lacks_newcomer() && links_.can_keep(members_[replacement_->seat].peer.node);
+  const bool needed = std::ranges::any_of(members_, [&](const Member& member) {
+    return lacks_seal_of(member) && links_.can_keep(member.peer.node);
+  });
   if (!all_heard && !waited_for_stragglers(needed ? context_.lease_over(2) : Duration{})) return;
 
   if (cold_ && return_to_recorded_seats()) return;
@@ -382,7 +405,8 @@ void Reset::try_choosing() {
     phase_ = Phase::abandoned;
     return;
   }
-  if (lacks_newcomer()) return call_off_replacement();
+  if (std::ranges::any_of(members_, [&](const Member& member) { return lacks_seal_of(member); }))
+    return call_off_replacement();
   // The outgoing keeper may have the last copy, and once unseated it would never be asked.
   if (outgoing_ && !context_.host(*outgoing_).lost &&
       std::ranges::count(versions, 0, &Chosen::holders) != 0) {
@@ -410,7 +434,13 @@ void Reset::try_choosing() {
       mending_->add(chosen);
     }
   }
+  const auto misses_move = [&](const Member& member) {
+    if (outgoing_) return !member.sealed && member.peer.node != replacement_->by;
+    return seat_of(view_.seats, member.peer.node) == view_.unaware && !member.recalled.knows_seats;
+  };
+  view_.unaware = static_cast<std::uint8_t>(std::ranges::find_if(members_, misses_move) - members_.begin());
   for (Member& member : members_) member.sealed.reset();
+  record_.movers = movers();
   record_.shard = shard_;
   record_.view = view_;
   record_.era = context_.era;

@@ -65,14 +65,16 @@ class Reset {
   void enter(Phase phase);
   [[nodiscard]] msg::Recall recall() const { return {shard_, view_.generation, base_, gathers_}; }
   [[nodiscard]] msg::Seal seal_for(const Member& member) const;
+  /// As in msg::Seal.
+  [[nodiscard]] std::vector<NodeId> movers() const;
   void remind();
   /// Whether enough members have `done`: three that count, or all in a cold start.
   template <class Done>
   [[nodiscard]] bool enough(Done done) const;
   /// True a moment after it is first asked in a phase: long enough for the other healthy keepers.
   [[nodiscard]] bool waited_for_stragglers(Duration at_least = {});
-  /// The replacement cannot go on without a seal that it has not had.
-  [[nodiscard]] bool lacks_newcomer() const;
+  /// The replacement cannot go on without that one's seal.
+  [[nodiscard]] bool lacks_seal_of(const Member& member) const;
   /// The outgoing keeper, asked half a lease after the others, has completed a quorum that the new set lacks.
   [[nodiscard]] bool only_old_set_has_sealed() const;
   /// The seat of a keeper whose replacement may or may not have opened, if it would complete a quorum.

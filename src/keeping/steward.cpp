@@ -68,14 +68,13 @@ std::optional<Replacement> Steward::replacement(ShardId shard, Duration early) {
   // Three of the four that stay must take part, so a keeper that works waits until the absent are replaced.
   const auto absent =
       std::ranges::count_if(seats, [&](const Seat& seat) { return !links_.can_keep(seat.node); });
-  // One that stayed through two moves without hearing of them could pass for a keeper of a former set.
-  std::array<std::size_t, keeper_count> order{0, 1, 2, 3, 4};
-  if (absent != 0)
-    std::ranges::stable_sort(order, std::greater{},
-                             [&](std::size_t seat) { return links_.away_for(seats[seat].node); });
-  for (const std::size_t seat : order) {
+  // No other seat can move without the keeper that has missed the last move.
+  const std::size_t unaware = directory_.view(shard).unaware;
+  const bool goes_first = unaware < keeper_count && !links_.can_keep(seats[unaware].node) &&
+                          !context_.host(seats[unaware].node).lost;
+  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     const NodeId node = seats[seat].node;
-    if (absent > 1 && links_.can_keep(node)) continue;
+    if ((absent > 1 && links_.can_keep(node)) || (goes_first && seat != unaware)) continue;
     const Host host = context_.host(node);
     const bool leaving = host.retired || host.lost ||
                          links_.away_for(node) > replace_after(context_, shard) -

@@ -34,7 +34,7 @@ Recovered Catalogue::recover(Broken broken) {
   Recovered recovered{.handovers = witness_.handovers()};
   for (const auto& [shard, id] : seals_) {
     const Seal seal = decode_seal(log_.read_or_recall(id));
-    shards[shard] = {.sealed = seal.sealed, .era = seal.era, .starts = seal.starts};
+    shards[shard] = {.sealed = seal.sealed, .era = seal.era, .starts = seal.starts, .moves = seal.moves};
   }
   for (const auto& [shard, id] : records_) shards[shard].record = decode_record(log_.read_or_recall(id));
   for (auto& [shard, stored] : shards) {

@@ -393,8 +393,9 @@ class DiskStore final : public Store {
   void set_aside(Handle handle, const PageVersion& subject) override {
     add(request::SetAside{handle, subject});
   }
-  void put_seal(ShardId shard, Generation sealed, const Era& era, const Starts& starts) override {
-    add(Seal{shard, sealed, era, starts});
+  void put_seal(ShardId shard, Generation sealed, const Era& era, const Starts& starts,
+                const Moves& moves) override {
+    add(Seal{shard, sealed, era, starts, moves});
   }
   void put_record(ShardId shard, const Record& record) override {
     add(request::PutRecord{shard, std::make_unique<Record>(record)});

@@ -65,8 +65,12 @@ void fields(auto& archive, Is<Rewind> auto& value) {
 }
 void fields(auto& archive, Is<View> auto& value) {
   [[maybe_unused]] auto& [generation, steward, seats, rewind, opened_is_not_stored, unanimous_ends_a_record,
-                          writer_too] = value;
+                          writer_too, unaware_too] = value;
   archive(generation, steward, seats, rewind);
+}
+void fields(auto& archive, Is<Moves> auto& value) {
+  auto& [opened, last, movers] = value;
+  archive(opened, last, movers);
 }
 void fields(auto& archive, Is<Era> auto& value) {
   [[maybe_unused]] auto& [ended, checkpoint, exclusive, informed, started_is_in_seals, lender_is_in_the_tail,
@@ -180,8 +184,10 @@ void encode_seal(const Seal& seal, std::vector<std::byte>& entry) {
   tail(writer, seal);
   writer(seal.era.block);
   const Rewind& skipped = seal.era.skipped;
-  if (!seal.starts.empty() || skipped.number != 0) writer(seal.starts);
-  if (skipped.number != 0) writer(skipped, skipped.changes);
+  const bool moves = seal.moves != Moves{};
+  if (!seal.starts.empty() || skipped.number != 0 || moves) writer(seal.starts);
+  if (skipped.number != 0 || moves) writer(skipped, skipped.changes);
+  if (moves) writer(seal.moves);
 }
 
 void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& entry) {
@@ -189,7 +195,9 @@ void encode_record(ShardId shard, const Record& record, std::vector<std::byte>& 
   writer(Kind::record, shard, record);
   tail(writer, record);
   writer(record.view.unanimous, record.view.rewind.changes);
-  if (record.view.writer != presumed_writer(record.view)) writer(record.view.writer);
+  const bool unaware = record.view.unaware != no_seat;
+  if (record.view.writer != presumed_writer(record.view) || unaware) writer(record.view.writer);
+  if (unaware) writer(record.view.unaware);
 }
 
 void encode_aside(const Aside& aside, std::vector<std::byte>& entry) { Writer{entry}(Kind::aside, aside); }
@@ -245,6 +253,7 @@ Seal decode_seal(std::span<const std::byte> entry) {
   if (!reader.rest().empty()) reader(seal.era.block);
   if (!reader.rest().empty()) reader(seal.starts);
   if (!reader.rest().empty()) reader(seal.era.skipped, seal.era.skipped.changes);
+  if (!reader.rest().empty()) reader(seal.moves);
   return seal;
 }
 
@@ -257,6 +266,7 @@ Record decode_record(std::span<const std::byte> entry) {
   if (!reader.rest().empty()) tail(reader, record);
   if (!reader.rest().empty()) reader(record.view.unanimous, record.view.rewind.changes);
   record.view.writer = reader.rest().empty() ? presumed_writer(record.view) : reader.next<NodeId>();
+  if (!reader.rest().empty()) reader(record.view.unaware);
   return record;
 }
 

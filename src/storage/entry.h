@@ -15,6 +15,7 @@ struct Seal {
   Generation sealed{};
   Era era;
   Starts starts;
+  Moves moves{};
 };
 
 /// Stands for a version that reads wrong, and may read right again.

@@ -13,8 +13,8 @@ class FailedStore final : public Store {
     std::ranges::fill(handles, Handle{1});
   }
   void erase(Handle /*handle*/) override {}
-  void put_seal(ShardId /*shard*/, Generation /*sealed*/, const Era& /*era*/,
-                const Starts& /*starts*/) override {}
+  void put_seal(ShardId /*shard*/, Generation /*sealed*/, const Era& /*era*/, const Starts& /*starts*/,
+                const Moves& /*moves*/) override {}
   void put_record(ShardId /*shard*/, const Record& /*record*/) override {}
   void commit(std::uint64_t /*ticket*/) override {}
   void load(std::uint64_t token, Handle /*handle*/) override { done_.loads.push_back({token, std::nullopt}); }

@@ -27,8 +27,8 @@ class MemoryStore final : public Store {
     handles_.give_back(raw(handle));
   }
   // Only a restart reads these back, and nothing here outlives one.
-  void put_seal(ShardId /*shard*/, Generation /*sealed*/, const Era& /*era*/,
-                const Starts& /*starts*/) override {}
+  void put_seal(ShardId /*shard*/, Generation /*sealed*/, const Era& /*era*/, const Starts& /*starts*/,
+                const Moves& /*moves*/) override {}
   void put_record(ShardId /*shard*/, const Record& /*record*/) override {}
   void commit(std::uint64_t ticket) override { done_.tickets.push_back(ticket); }
   void load(std::uint64_t token, Handle handle) override {

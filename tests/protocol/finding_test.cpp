@@ -1,5 +1,5 @@
 // Shards that have left their first keepers, and nodes that do not know.
-#include "../support/known_issue.h"
+#include "keeping/directory.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -172,32 +172,145 @@ TEST(Finding, AKeeperThatHasMissedAMoveIsTheNextToBeReplaced) {
   for (const std::size_t seat : {3, 4}) EXPECT_NE(story.keepers()[seat], first[seat]);
 }
 
+TEST(Finding, OfTwoThatAreDeadTheOneThatHasMissedAMoveGoesFirst) {
+  Story story{6};
+  const std::vector<NodeId> first = story.keepers();
+  for (const std::size_t seat : {3, 4}) story.host(first[seat]).crash();
+  story.wait(30s);
+  story.host(first[1]).crash();
+  story.wait(30s);
+  for (int count = 0; count < 2; ++count) story.cluster().add_host();
+  EXPECT_TRUE(story.becomes_whole(first[0]));
+}
+
+using Backups = std::map<NodeId, FakeDisk::Backup>;
+
+Backups back_up(Story& story) {
+  Backups backups;
+  for (Machine& machine : story.cluster().machines()) backups[machine.id()] = machine.disk().back_up();
+  return backups;
+}
+
+/// Returns once the record of its replacement has gone out. From then on the `deaf` get no message.
+void retire_unheard(Story& story, NodeId leaver, const std::set<NodeId>& deaf) {
+  const auto proposed = std::make_shared<bool>();
+  story.lose([=](NodeId, NodeId to, const Batch& batch) {
+    *proposed = *proposed || carries<msg::Accept>(batch);
+    return *proposed && deaf.contains(to);
+  });
+  story.cluster().retire(leaver);
+  EXPECT_TRUE(story.wait_until([&] { return *proposed; }, 10s));
+}
+
+/// All lose power. The `early` start first, and from their backups, but for a third present keeper.
+void expect_wait_and_then(std::uint64_t value, Story& story, const std::vector<NodeId>& early,
+                          const Backups& backups) {
+  for (const NodeId node : running(story)) story.host(node).crash();
+  int present = 0;
+  for (const NodeId node : early) {
+    if (!seat_of(story.view().seats, node) || ++present <= 2)
+      story.host(node).disk().put_back(backups.at(node));
+    story.host(node).start();
+  }
+  EXPECT_EQ(story.read(early[0], 20s), std::nullopt);
+  for (Machine& machine : story.cluster().machines()) {
+    if (!machine.up()) machine.start();
+  }
+  EXPECT_EQ(story.read(early[0], 20s), value);
+}
+
 // Two die during a move, and there is a spare for only one. Just two present keepers go back in time.
 TEST(Finding, AKeeperThatHasMissedTwoMovesDoesNotVouchForTheFirstKeepers) {
   Story story{5};
   const std::vector<NodeId> first = story.keepers();
   EXPECT_TRUE(story.write(first[0], 7));
-  std::map<NodeId, FakeDisk::Backup> backups;
-  for (const NodeId keeper : first) backups[keeper] = story.host(keeper).disk().back_up();
-  bool proposed = false;
-  story.lose([&](NodeId, NodeId to, const Batch& batch) {
-    proposed = proposed || carries<msg::Accept>(batch);
-    return proposed && (to == first[2] || to == first[3]);
-  });
+  const Backups backups = back_up(story);
   story.cluster().add_host();
-  story.cluster().retire(first[4]);
-  EXPECT_TRUE(story.wait_until([&] { return proposed; }, 10s));
+  retire_unheard(story, first[4], {first[2], first[3]});
   for (const std::size_t seat : {2, 3}) story.host(first[seat]).crash();
   story.lose_nothing();
   story.cluster().add_host();
   story.wait(30s);
   EXPECT_TRUE(story.write(first[0], 8));
-  for (const NodeId node : running(story)) story.host(node).crash();
-  for (const NodeId keeper : first) {
-    story.host(keeper).disk().put_back(backups[keeper]);
-    story.host(keeper).start();
-  }
-  KNOWN_ISSUE("absent-keeper-vouches-for-backups", story.read(first[0], 20s) != 7U);
+  expect_wait_and_then(8, story, first, backups);
+}
+
+// The newcomer and the leaver finish it with the other two.
+TEST(Finding, TwoKeepersThatDiedInTheOnlyMoveDoNotVouchForTheFirstKeepers) {
+  Story story{6};
+  const std::vector<NodeId> first = story.keepers();
+  EXPECT_TRUE(story.write(first[0], 7));
+  const Backups backups = back_up(story);
+  retire_unheard(story, first[4], {first[2], first[3]});
+  for (const std::size_t seat : {2, 3}) story.host(first[seat]).crash();
+  story.lose_nothing();
+  EXPECT_TRUE(story.write(first[0], 8, 30s));
+  expect_wait_and_then(8, story, first, backups);
+}
+
+TEST(Finding, AMoveThatWasNeverChosenDoesNotOpenWithoutTheLeaver) {
+  Story story{6};
+  const std::vector<NodeId> first = story.keepers();
+  const NodeId newcomer = story.bystanders()[0];
+  EXPECT_TRUE(story.write(first[0], 7));
+  const Backups backups = back_up(story);
+  retire_unheard(story, first[4], {first.begin() + 1, first.end()});
+  story.wait(100ms);
+  for (const NodeId node : {first[0], first[3], newcomer}) story.host(node).crash();
+  story.lose_nothing();
+  EXPECT_TRUE(story.write(first[1], 8, 30s));
+  expect_wait_and_then(8, story, {first[1], first[2], first[0], first[3], newcomer}, backups);
+}
+
+void crash_with_nothing_synced(Machine& host, const Backups& backups) {
+  host.crash();
+  host.disk().put_back(backups.at(host.id()));
+  host.disk().latency = 1ms;
+}
+
+// The other two newcomers are away, and the two that never left have gone back in time.
+TEST(Finding, ANewcomerThatHasStoredNothingGetsNoSeat) {
+  Story story{8};
+  std::vector<NodeId> starting = story.keepers();
+  EXPECT_TRUE(story.write(starting[0], 7));
+  const Backups backups = back_up(story);
+  replace_while_away(story, std::span{starting}.last(2), starting[0]);
+  const std::vector<NodeId> spares = story.bystanders();
+  const NodeId last = *std::ranges::find_if(spares, [&](NodeId node) { return story.host(node).up(); });
+  story.host(last).disk().latency = 600s;
+  story.host(starting[2]).crash();
+  story.wait(30s);
+  EXPECT_TRUE(story.write(starting[0], 8));
+  crash_with_nothing_synced(story.host(last), backups);
+  starting.push_back(last);
+  expect_wait_and_then(8, story, starting, backups);
+}
+
+// It answers, so nobody replaces it, but its disk takes nothing.
+TEST(Finding, NoSecondSeatMovesPastAKeeperWhoseDiskHasMissedTheFirst) {
+  Story story{7};
+  const std::vector<NodeId> first = story.keepers();
+  EXPECT_TRUE(story.write(first[0], 7));
+  const Backups backups = back_up(story);
+  story.host(first[2]).disk().latency = 600s;
+  for (const std::size_t seat : {3, 4}) story.cluster().retire(first[seat]);
+  story.wait(30s);
+  EXPECT_TRUE(story.write(first[0], 8));
+  crash_with_nothing_synced(story.host(first[2]), backups);
+  expect_wait_and_then(8, story, first, backups);
+}
+
+TEST(Finding, AMoveThatIsOverHoldsUpNoStartEvenIfAKeeperNeverHeardItsEnd) {
+  Story story{7};
+  const std::vector<NodeId> first = story.keepers();
+  EXPECT_TRUE(story.write(first[0], 7));
+  retire_unheard(story, first[4], {first[3]});
+  for (const std::size_t seat : {3, 4}) story.host(first[seat]).crash();
+  story.wait(100ms);
+  story.lose_nothing();
+  restart(story, running(story));
+  story.host(first[3]).start();
+  EXPECT_EQ(story.read(first[0], 10s), 7U);
 }
 
 void crash_machine(Story& story, std::uint32_t machine) {
@@ -308,6 +421,8 @@ TEST(Finding, ABlankDiskThatWasOfferedASeatDoesNotPassForTheOneThatHadAnEarlierS
   for (const std::size_t seat : {0, 1}) story.host(first[seat]).disk().put_back(backups.at(seat));
   for (const std::size_t seat : {2, 3}) story.host(first[seat]).disk().wipe();
   for (const NodeId keeper : first) story.host(keeper).start();
+  EXPECT_EQ(story.read(first[0], 20s), std::nullopt);
+  story.cluster().declare_lost(successor);
   Process& reader = story.attach(first[0]);
   reader.checks_refusals = true;
   EXPECT_EQ(story.outcome(reader.read(Story::word.page), 20s), Outcome::unavailable);

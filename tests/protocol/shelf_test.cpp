@@ -12,8 +12,8 @@ class CountingDisk final : public Disk {
  public:
   void put(const Extent& /*extent*/, std::span<Handle> /*handles*/) override {}
   void erase(Handle /*handle*/) override { ++erased; }
-  void put_seal(ShardId /*shard*/, Generation /*sealed*/, const Era& /*era*/,
-                const Starts& /*starts*/) override {}
+  void put_seal(ShardId /*shard*/, Generation /*sealed*/, const Era& /*era*/, const Starts& /*starts*/,
+                const Moves& /*moves*/) override {}
   void put_record(ShardId /*shard*/, const Record& /*record*/) override {}
   void commit(std::uint64_t /*ticket*/) override {}
   void load(std::uint64_t /*token*/, Handle /*handle*/) override {}

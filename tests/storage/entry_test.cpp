@@ -26,6 +26,10 @@ TEST(StoredRecord, NamesItsWriterUnlessThatHasTakenTheLastSeat) {
       encode_record(ShardId{4}, record, entry);
       EXPECT_EQ(decode_record(entry).view.writer, writer);
       EXPECT_EQ(entry.size(), writer == (since == Generation{} ? no_writer : NodeId{14}) ? 130 : 132);
+      record.view.unaware = 2;
+      encode_record(ShardId{4}, record, entry);
+      EXPECT_EQ(decode_record(entry).view.writer, writer);
+      EXPECT_EQ(decode_record(entry).view.unaware, 2);
     }
   }
 }

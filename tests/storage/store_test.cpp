@@ -41,13 +41,13 @@ class InFolder : public testing::Test {
   /// The same writes made the golden folder.
   void write_samples() {
     const auto store = start().store;
-    store->put_seal(ShardId{1}, Generation{3}, {.started = 1}, {});
+    store->put_seal(ShardId{1}, Generation{3}, {.started = 1}, {}, {});
     store->put_record(ShardId{2}, record_of(4, 1));
     for (std::uint64_t serial = 1; serial <= 12; ++serial) {
       put(*store, PageId{serial << 30}, version_of(serial), body_of(serial));
       if (serial % 5 == 0) commit(*store);
     }
-    store->put_seal(ShardId{1}, Generation{9}, {.started = 2}, {});
+    store->put_seal(ShardId{1}, Generation{9}, {.started = 2}, {}, {});
     store->put_record(ShardId{2}, record_of(8, 2500));
     commit(*store);
   }
@@ -246,7 +246,7 @@ TEST_F(InFolder, OnlyAStartAfterAKillLeavesTheLogUnread) {
   write_samples();
   {
     const auto store = start().store;
-    store->put_seal(ShardId{1}, Generation{9}, {.started = 2}, {});
+    store->put_seal(ShardId{1}, Generation{9}, {.started = 2}, {}, {});
     for (int round = 0; round < 2; ++round) commit(*store);
     fs::copy(folder / "witness", root / "as-a-kill-leaves-it");
   }
@@ -268,7 +268,7 @@ TEST_F(InFolder, AnOlderLogKeepsAllThatLayWhereItsRingGoes) {
     {
       const auto store = start().store;
       for (int count = 0; count < 140; ++count) {
-        store->put_seal(ShardId{1}, Generation{9}, {.started = 2}, {});
+        store->put_seal(ShardId{1}, Generation{9}, {.started = 2}, {}, {});
         commit(*store);
       }
     }
@@ -281,7 +281,7 @@ TEST_F(InFolder, ASealKeepsTheStateOfTheBlock) {
   const Era era{.checkpoint = 4, .block = {7, Block::loading}, .skipped = {5, 4, 0, 6}};
   {
     const auto store = start().store;
-    store->put_seal(ShardId{1}, Generation{3}, era, {});
+    store->put_seal(ShardId{1}, Generation{3}, era, {}, {});
     commit(*store);
   }
   EXPECT_EQ(start().recovered.shards.at(0).era, era);
@@ -420,7 +420,7 @@ class Recycled : public InFolder, public testing::WithParamInterface<bool> {
     if (!GetParam()) return;
     const auto store = start().store;
     while (fs::is_empty(folder / "mirror") && !HasFailure()) {
-      store->put_seal(ShardId{1}, Generation{9}, {}, {});
+      store->put_seal(ShardId{1}, Generation{9}, {}, {}, {});
       commit(*store);
     }
   }
@@ -601,12 +601,14 @@ TEST_P(EachFile, IsPrivate) {
 
 TEST_F(InFolder, ASealKeepsItsStarts) {
   const Starts starts{Generation{3}, Generation{9}};
+  const Moves moves{Generation{4}, Generation{8}, {NodeId{2}, NodeId{7}}};
   {
     const auto store = start().store;
-    store->put_seal(ShardId{1}, Generation{9}, {}, starts);
+    store->put_seal(ShardId{1}, Generation{9}, {}, starts, moves);
     commit(*store);
   }
   EXPECT_EQ(start().recovered.shards.at(0).starts, starts);
+  EXPECT_EQ(start().recovered.shards.at(0).moves, moves);
 }
 
 TEST_F(InFolder, ZeroPagesTakeNoRoom) {

@@ -72,7 +72,7 @@ struct HostNames {
   std::vector<std::uint32_t> names;
 };
 
-/// Do you know of keepers of these shards that took their seats after those generations?
+/// Do you know of other keepers of these shards, later than those that were seated by these generations?
 struct Seek {
   struct Shard {
     ShardId shard{};
@@ -92,6 +92,11 @@ struct Found {
   /// So many of the retired hosts are known to have left each of those shards for good.
   std::uint32_t handovers = 0;
   std::vector<ShardId> handed_over;
+  struct Kept {
+    ShardId shard{};
+    Moves moves;
+  };
+  std::vector<Kept> kept;
 };
 
 /// To the steward. See call::Stocktake.

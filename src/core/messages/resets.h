@@ -63,6 +63,7 @@ struct Recalled {
   bool knows_start = false;
   Generation recorded{};
   Generation unanimous{};
+  bool knows_seats = false;  ///< It has synced a record with the seats of the recall's view.
 };
 
 struct Seal {
@@ -71,7 +72,8 @@ struct Seal {
   Incarnation keeper{};
   /// Its record is from before the cluster's last start, or from another copy of the cluster.
   bool outdated = false;
-  bool start = false;  ///< The reset needs all five.
+  bool start = false;            ///< The reset needs all five.
+  std::vector<NodeId> movers{};  ///< If it is to move a seat: the keepers before and after.
 };
 
 struct Sealed {
@@ -102,6 +104,7 @@ struct Accept {
   View view;  ///< These make up the Record.
   Era era;
   std::vector<VersionRun> versions;
+  std::vector<NodeId> movers{};  ///< As in Seal.
 };
 
 /// Answers Accept, and Open once the keeper counts.
