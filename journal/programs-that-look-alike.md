@@ -19,6 +19,11 @@ The library sees a program's calls, and the address and bytes of each protected 
 Two rules that need no guess were weighed against those pairs. *Hand a value out once for each rank and attempt* gives the second pair's first program a wrong answer.
 *Fail a job that leaves a saved value unclaimed* refuses the fourth pair's, and any run that does not reach one of its routines.
 
+## A hang that stays
+
+In `section-awaits-checkpoint`, a rank's child holds a lock and polls for a file. In one run a third party made the file after 50 s, and the job finished, as is promised for a long section.
+In another only the rank would have made it, after its checkpoint, and the job hung. The program was the same, so any bound that ends the second also refuses a first.
+
 ## Refusals that stay
 
 Each also has a sound twin, so none can be exact. They stay because the wrong answer with status 0 is worse: a refusal loses nothing, says what to change, and is an upgrade step in the changelog.
