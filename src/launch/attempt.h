@@ -34,6 +34,7 @@ class Attempt {
   [[nodiscard]] Duration stand_in_for_finishers(const Situation& situation, std::uint64_t cluster);
   /// Tells the other hosts that it is done here. True once all of `hosts` have said so.
   [[nodiscard]] job::Tried<bool> report_done(Connection& connection, const job::NodeSet& hosts);
+  [[nodiscard]] bool reported_done() const { return reported_done_; }
 
  private:
   /// Null if the node does not answer.

@@ -516,7 +516,8 @@ Tried<> Launcher::attend_attempt() {
   }
   pause_ = std::min(pause_, attempt_->stand_in_for_finishers(situation_, record_.cluster));
   if (!attempt_->done_here(situation_)) return {};
-  if (!attempt_->loads() && record_.can_restart() && !order_.may_finish()) return {};
+  if (!attempt_->loads() && !attempt_->reported_done() && record_.can_restart() && !order_.may_finish())
+    return {};
   const Tried<bool> finished = attempt_->report_done(*connection_, record_.launchers);
   JOB_TRY(finished);
   return *finished ? submit(job::EndRun{run_, 0, "", stage()}) : Tried<>{};

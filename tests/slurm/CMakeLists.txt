@@ -5,7 +5,7 @@ function(fdsm_slurm_test name file class)
 endfunction()
 
 foreach(class Reboot BatchHost BatchHostReboot BatchHostAtTheEnd Replacement SharedHosts TimeLimit LongSteps
-              Archives ManyLost Topology Endings EarlyReboot UnheardFinish PowerBlip)
+              Archives ManyLost Topology Endings EarlyReboot UnheardFinish UnansweredFinish SecondFinish PowerBlip)
   string(REGEX REPLACE "([a-z])([A-Z])" "\\1_\\2" name ${class})
   string(TOLOWER ${name} name)
   fdsm_slurm_test(${name} test_survival.py ${class})

@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 import unittest
 
 from known_issue import known_issue
@@ -99,21 +100,67 @@ class PowerBlip(StepperTest):
             until(lambda: job.field("T") != "RUNNING", "it was requeued", seconds=5)
 
 
-class UnheardFinish(StepperTest):
+class SilentBatchHostTest(StepperTest):
+    def await_ended_ranks(self, count):
+        def have_ended():
+            view = json.loads(self.rig.lab("fdsm job --dir run --json", "n3"))
+            states = [rank["state"] for rank in view["ranks"]]
+            return view["state"] != "starting" and states.count("ended") == count
+
+        until(have_ended, "the ranks had ended")
+
+    def miss_and_finish(self, job, host):
+        self.rig.root("scontrol", "update", f"NodeName={host}", "State=DOWN", "Reason=off")
+        self.finish(job)
+
+
+class UnheardFinish(SilentBatchHostTest):
     def test_ranks_that_end_before_slurm_has_missed_the_batch_host_print_their_end_after_a_requeue(self):
         rig = self.start_rig(6, down_after=300)
         job = self.start("-N5", "--dir run")
         host = job.field("B")
         rig.cut_power(host)
         (rig.home / "stop").touch()
+        self.await_ended_ranks(5)
+        self.miss_and_finish(job, host)
 
-        def ranks_have_ended():
-            view = json.loads(rig.lab("fdsm job --dir run --json", "n3"))
-            return view["state"] != "starting" and {rank["state"] for rank in view["ranks"]} == {"ended"}
 
-        until(ranks_have_ended, "the ranks had ended")
-        rig.root("scontrol", "update", f"NodeName={host}", "State=DOWN", "Reason=off")
-        self.finish(job)
+class UnansweredFinish(SilentBatchHostTest):
+    def test_so_they_do_if_slurm_does_not_answer_as_they_end(self):
+        rig = self.start_rig(6, down_after=300)
+        asked = rig.home / "asked"
+        (self.folder / "bin/squeue").write_text(
+            '#!/bin/sh\n[ -e ~/asked ] || exec /usr/bin/squeue "$@"\necho >> ~/asked; exit 1\n'
+        )
+        (self.folder / "bin/squeue").chmod(0o755)
+        job = self.start("-N5", "--dir run")
+        host = job.field("B")
+        rig.cut_power(host)
+        rig.lab("touch asked stop")
+        self.await_ended_ranks(5)
+        before = asked.stat().st_size
+        until(lambda: asked.stat().st_size >= before + 8, "the launchers had asked in vain")
+        asked.unlink()
+        self.miss_and_finish(job, host)
+
+
+class SecondFinish(SilentBatchHostTest):
+    def test_and_if_the_other_hosts_were_done_already_when_it_was_lost(self):
+        rig = self.start_rig(6, down_after=300)
+        (rig.home / "model").write_text(
+            f'{STEPPER} && while [ "$(hostname)" = n1 ]; do sleep 1; done; touch "left-$(hostname)"\n'
+        )
+        job = self.submit("sbatch -N5 survive.sbatch --size 16M --dir run 5 sh model")
+        job.await_words("passed")
+        self.assertEqual(job.field("B"), "n1")
+        (rig.home / "stop").touch()
+        until(lambda: len(list(rig.home.glob("left-*"))) == 4, "the other hosts' ranks had ended")
+        time.sleep(3)  # For their launchers to look at the batch host.
+        rig.cut_power("n1")
+        rig.lab("rm left-*")
+        until(lambda: len(list(rig.home.glob("left-*"))) == 4, "the ranks had run again")
+        self.await_ended_ranks(5)
+        self.miss_and_finish(job, "n1")
 
 
 class BatchHostAtTheEnd(StepperTest):

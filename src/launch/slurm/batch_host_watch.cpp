@@ -56,14 +56,19 @@ BatchHostWatch::BatchHostWatch(const Site& site, Time launched_at)
 
 bool BatchHostWatch::holds_finish_back() {
   if (!has_answered_ || boot_time() >= finish_due_) return false;
+  finish_due_ = requeue_may_come() ? std::min(finish_due_, boot_time() + longest_wait_for_slurm) : never;
+  return finish_due_ != never;
+}
+
+bool BatchHostWatch::requeue_may_come() {
   const bool silent = !host_answers(address_, port_);
-  const bool first = finish_due_ == never;
-  const bool holds =
-      (silent || asks_) &&
-      (!first || slurm::job_status().map(&slurm::JobStatus::may_be_requeued).value_or(false)) &&
-      (silent || slurm::end_job_if_batch_host_is_lost(launched_at_));
-  finish_due_ = holds ? std::min(finish_due_, boot_time() + longest_wait_for_slurm) : Time{};
-  return holds;
+  if (!silent && !asks_) return false;
+  if (!may_be_requeued_) {
+    const auto status = slurm::job_status();
+    if (!status) return silent || slurm::was_ended_with_job(status.error());
+    may_be_requeued_ = status->may_be_requeued;
+  }
+  return may_be_requeued_ && (silent || slurm::end_job_if_batch_host_is_lost(launched_at_));
 }
 
 void BatchHostWatch::see_out() {

@@ -18,8 +18,8 @@ class BatchHostWatch {
  public:
   /// Does nothing outside a step of Slurm's. Signals must be blocked already.
   BatchHostWatch(const Site& site, Time launched_at);
-  /// Call it again and again while the job could finish. True while its last output would be dropped, and a
-  /// requeue is to come, which would find the job done.
+  /// Call it until it is false, whenever an attempt could finish. True while its last output would be
+  /// dropped, and a requeue may come, which would find the job done.
   [[nodiscard]] bool holds_finish_back();
   /// Once the job has ended: if that host is silent, stays until it answers or Slurm has marked it down.
   void see_out();
@@ -28,6 +28,7 @@ class BatchHostWatch {
   /// Slurm is asked while the host is silent, and ever more seldom otherwise. False if there is no cause to
   /// ask again soon.
   bool look();
+  [[nodiscard]] bool requeue_may_come();
   [[nodiscard]] Duration pause() const;
 
   std::string address_;  ///< Of the host that runs srun.
@@ -37,6 +38,7 @@ class BatchHostWatch {
   Time next_question_;  ///< Whether a host that answers has rebooted. On most hosts it is never.
   const bool asks_ = next_question_ != never;
   Time finish_due_ = never;
+  bool may_be_requeued_ = false;            ///< Slurm has said so.
   std::atomic<bool> has_answered_ = false;  ///< If it never has, a firewall may be the cause.
   std::jthread thread_;
 };

@@ -78,7 +78,7 @@ Result<> end_job_with(std::vector<std::string> words) {
   words.push_back(*member);
   // The command is one of the processes that it has Slurm end.
   const auto done = output_of(words);
-  return done || done.error().code == EINTR ? Result<>{} : fail(done.error());
+  return done || was_ended_with_job(done.error()) ? Result<>{} : fail(done.error());
 }
 
 /// Among NAME=value words.
@@ -94,6 +94,10 @@ std::int64_t number_in(const std::string& line, const std::string& name) {
   return std::strtoll(value_in(line, name).c_str(), nullptr, 10);
 }
 
+bool is_running(const std::string& job) {
+  return value_in(job, "JobState") == "RUNNING" || value_in(job, "JobState") == "SUSPENDED";
+}
+
 Result<std::string> job_description() {
   return about_job("%i")
       .and_then([](const std::string& member) { return output_of({"scontrol", "show", "job", member}); })
@@ -104,13 +108,11 @@ Result<std::string> job_description() {
       });
 }
 
-bool has_booted_after(const std::string& host, std::time_t since) {
-  return number_in(output_of({"scontrol", "show", "node", host}).value_or(""), "BootTime") > since;
-}
-
 }  // namespace
 
 bool has_controller() { return !environment_variable("SLURM_CLUSTER_NAME").empty(); }
+
+bool was_ended_with_job(const Error& error) { return error.code == EINTR; }
 
 Result<Time> time_limit(const std::stop_token& dismissed) {
   const Time asked = boot_time();
@@ -131,7 +133,7 @@ Result<JobStatus> job_status() {
   return job_description().map([](const std::string& job) {
     const auto limit = parse_time_left(value_in(job, "TimeLimit"));
     return JobStatus{
-        .running = value_in(job, "JobState") == "RUNNING" || value_in(job, "JobState") == "SUSPENDED",
+        .running = is_running(job),
         .may_be_requeued = value_in(job, "BatchFlag") != "0" && value_in(job, "Requeue") != "0",
         .preempted = number_in(job, "PreemptTime") >= std::max<std::int64_t>(number_in(job, "StartTime"), 1),
         .in_array = !value_in(job, "ArrayTaskId").empty(),
@@ -143,13 +145,19 @@ Result<JobStatus> job_status() {
 
 bool end_job_if_batch_host_is_lost(std::time_t since) {
   const auto job = job_description();
-  if (!job || value_in(*job, "JobState") != "RUNNING" || value_in(*job, "BatchFlag") == "0") return false;
+  if (!job) return was_ended_with_job(job.error());
+  if (value_in(*job, "BatchFlag") == "0") return false;
+  if (!is_running(*job)) return true;
   const auto hosts = parse_host_list(value_in(*job, "NodeList"), "Slurm's list of hosts", 1);
   const std::string host = value_in(*job, "BatchHost");
   // Our clock may be behind the controller's.
   since = std::max<std::time_t>(since, number_in(*job, "StartTime"));
-  if (!hosts || (std::ranges::count(*hosts, host, &ListedHost::name) != 0 && !has_booted_after(host, since)))
-    return false;
+  if (!hosts) return false;
+  if (std::ranges::count(*hosts, host, &ListedHost::name) != 0) {
+    const auto node = output_of({"scontrol", "show", "node", host});
+    if (!node) return was_ended_with_job(node.error());
+    if (number_in(*node, "BootTime") <= since) return false;
+  }
   return (value_in(*job, "Requeue") == "0" ? end_job_with({"scancel"}) : requeue()).has_value();
 }
 

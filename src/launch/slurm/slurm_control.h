@@ -10,6 +10,8 @@ namespace fdsm::launch::slurm {
 
 /// False where Slurm's variables were only set by hand.
 [[nodiscard]] bool has_controller();
+/// Whether a call has failed because Slurm, in ending our job, has ended its command.
+[[nodiscard]] bool was_ended_with_job(const Error& error);
 /// When our job's time is up. `never` if it has no limit.
 [[nodiscard]] Result<Time> time_limit(const std::stop_token& dismissed = {});
 /// Those that our job still has. Slurm takes away a host that it has marked down.
@@ -17,7 +19,7 @@ namespace fdsm::launch::slurm {
 /// Slurm then ends all our processes, and later runs the script again.
 [[nodiscard]] Result<> requeue();
 /// Requeues a batch job whose script's host is down, or has booted after `since`, or cancels one that forbids
-/// that. True if it has.
+/// that. True if it has, or if Slurm is ending the job already.
 [[nodiscard]] bool end_job_if_batch_host_is_lost(std::time_t since);
 
 struct JobStatus {
