@@ -106,13 +106,70 @@ class Cuts(ModelTest):
     def test_a_restart_that_would_rename_a_new_file_onto_the_saved_one_is_refused_until_that_is_back(self):
         code = python("""
             def write(step):
-                append("log", step), step == "3" and os.rename("log", "old/part")
+                append("log", step), step == "3" and os.system("mv log old/part")
             block.keep_file("log"), count_to_six(block.restore(), write)
             """)
         self.assertIn("has been rotated", self.job(code, status=1))
+        self.assertIn("has been rotated", self.job(code, "--continue", status=1))
         (self.folder / "old/part").rename(self.folder / "log")
         self.job(code, "--continue")
         self.assertEqual((self.text("old/part"), self.text()), ("123", "456"))
+
+    def test_a_handlers_rotations_are_taken_back_so_that_all_its_files_are_as_with_no_fault(self):
+        code = python("""
+            import logging.handlers
+            block.keep_file(log := sys.argv[1] + "/log")
+            handler = logging.handlers.RotatingFileHandler(log, maxBytes=9, backupCount=20)
+            def write(step):
+                for letter in "abcde":
+                    handler.emit(logging.makeLogRecord({"msg": step + letter}))
+            count_to_six(block.restore(), write)
+            """)
+
+        def files_after(name, *runs):
+            (self.folder / name).mkdir()
+            for options, status in runs:
+                self.job((*code, name), *options, status=status, folder=f"c-{name}")
+            self.remove("died")
+            return {path.name: path.read_text() for path in (self.folder / name).glob("log*")}
+
+        (self.folder / "died").touch()
+        whole = files_after("whole", ((), 0))
+        self.assertEqual(len(whole), 15)
+        self.assertEqual(files_after("restarted", ((), 0)), whole)
+        self.assertEqual(files_after("continued", (("--max-restarts", 0), 137), (("--continue",), 0)), whole)
+
+    def test_so_is_that_of_a_log_which_was_missing_at_the_checkpoint_or_is_kept_since(self):
+        self.job(python("""
+            def write(step):
+                for name in "log", "late" + step:
+                    block.keep_file(name), append(name, step)
+                    os.rename(name, "old/%02d" % len(os.listdir("old")))
+            step = block.restore()
+            block.keep_file("log"), step and block.keep_file("late3"), count_to_six(step, write)
+            """))
+        self.assertEqual("".join(map(self.text, sorted(self.folder.glob("old/*")))), "112233445566")
+
+    def test_a_log_that_a_finished_job_has_put_away_stays_there(self):
+        code = python("""
+            block.keep_file("log"); step = block.restore() + 1
+            append("log", str(step)), step == 2 and die_once()
+            block.checkpoint(step), os.rename("log", f"part{step}")
+            """)
+        self.job(code), self.job(code, "--resume")
+        self.assertEqual((self.text("part1"), self.text("part2")), ("1", "2"))
+
+    def test_an_empty_logs_rotation_that_cannot_be_taken_back_is_refused_until_its_note_has_gone(self):
+        for rotate in "os.system('mv log part')", "os.rename('log', 'x'), os.system('mv x part')":
+            code = python(f"""
+                block.keep_file("log")
+                if block.restore() == 0:
+                    append("log", ""), block.checkpoint(1), append("log", "2"), {rotate}, die_once()
+                """)
+            self.remove("died")
+            self.assertIn("has been rotated", self.job(code, "--fresh", status=1))
+            self.remove(".log.fdsm"), self.job(code, "--continue")
+            self.assertEqual(self.text("part"), "2")
 
     def test_a_file_that_is_kept_after_a_checkpoint_which_is_not_committed_is_cut(self):
         self.job(ONE_STEP, ranks=1)

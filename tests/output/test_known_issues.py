@@ -8,17 +8,14 @@ from user import run
 
 
 class KnownIssues(ModelTest):
-    def test_a_log_that_is_rotated_between_a_checkpoint_and_the_end_of_a_run_has_each_step_once(self):
-        code = python("""
+    def test_a_log_that_is_made_after_a_checkpoint_and_moved_by_a_command_has_each_step_once(self):
+        self.job(python("""
             def write(step):
-                append("log", step)
-                if step == "3" and not os.path.exists("died"):
-                    os.rename("log", "older")
+                append("log", step), os.system(f"mv log part-{step}-$$")
             block.keep_file("log"), count_to_six(block.restore(), write)
-            """)
-        self.job(code, "--max-restarts", 0, status=137), self.job(code, "--continue")
+            """))
         with known_issue("rotated-log-repeats-steps"):
-            self.assertEqual(self.text("older") + self.text(), "123456")
+            self.assertEqual("".join(map(self.text, sorted(self.folder.glob("part-*")))), "123456")
 
     def test_an_hdf5_file_bears_the_kill_of_a_program_that_has_not_loaded_the_library(self):
         output = self.job(python("""

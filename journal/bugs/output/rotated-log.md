@@ -1,5 +1,7 @@
 # A rotated log had steps twice
 
+Status: replaced by [own-rotation-repeats-steps.md](own-rotation-repeats-steps.md).
+
 - **Found by:** An independent tester of kept files. The release gave it as a limit.
 - **How it showed:** A log that was renamed between a checkpoint and a kill kept the undone step. If the model itself had renamed it, the repeated step renamed the new log onto the old, and the saved lines were gone.
 - **Cause:** A restore looked only under the kept name.

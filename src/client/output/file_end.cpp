@@ -70,6 +70,14 @@ Result<AppendedFile> AppendedFile::open(const std::filesystem::path& path, int a
   return file;
 }
 
+Result<> AppendedFile::reopen() {
+  auto now = open(name_, O_RDONLY);
+  FDSM_TRY(now);
+  std::swap(fd_, now->fd_);
+  end_ = now->end_;
+  return {};
+}
+
 Result<std::string> AppendedFile::read(std::uint64_t from, std::uint64_t bytes) const {
   auto text = read_at(fd_.get(), from, fd_ ? bytes : 0);
   if (!text) return fail_errno("cannot read " + name_);

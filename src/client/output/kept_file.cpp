@@ -11,6 +11,7 @@
 #include "client/output/flushing.h"
 #include "client/output/gzip_member.h"
 #include "client/output/relays.h"
+#include "client/output/rotations.h"
 #include "job/record.h"
 #include "system/files.h"
 
@@ -61,6 +62,22 @@ std::filesystem::path without_links(std::filesystem::path path, std::error_code&
 bool is_of_this_run(const FileNote& note, const Attachment& self, const job::JobRecord& job) {
   const auto [cluster, attempt, number] = note.restore;
   return job.active() && cluster == cluster_of(self) && attempt + job.attempts > job.attempt;
+}
+
+/// What has become of the steps since the file's last restore.
+enum class Past : std::uint8_t {
+  ended,    ///< Their program or job has ended well, and may have put the file away.
+  stopped,  ///< As `failed`, but its user has had the file since.
+  failed,
+  unknown,  ///< They ran on another cluster.
+};
+
+Past past_of(const FileNote& note, const Attachment& self, const job::JobRecord& job) {
+  if (note.restore[0] != cluster_of(self)) return Past::unknown;
+  if (!job.active()) return Past::ended;
+  if (is_of_this_run(note, self, job)) return note.restore[1] != job.attempt ? Past::failed : Past::ended;
+  if (job.previous_state == job::State::finished) return Past::ended;
+  return job.previous_status == job::stopped_status ? Past::stopped : Past::failed;
 }
 
 }  // namespace
@@ -130,6 +147,25 @@ Result<FileEnd> KeptFile::adopt(const AppendedFile& file) const {
   return AppendedFile::open(path_, O_RDONLY).map([](const AppendedFile& now) { return now.end(); });
 }
 
+Result<> KeptFile::bring_back(const std::filesystem::path& rotated, bool in_doubt) const {
+  const auto old = AppendedFile::open(rotated, O_RDONLY);
+  FDSM_TRY(old);
+  const auto file = AppendedFile::open(path_, O_RDWR);
+  FDSM_TRY(file);
+  const auto header = own_gzip_header(*file);
+  FDSM_TRY(header);
+  say(rotated.native(), " is moved back to ", path_.native());
+  kept_->first_own_byte = old->end().length;
+  if (file->end().inode == 0) return rotations::move(rotated, path_);
+  // Ranks may have this one open.
+  if (file->end().length != 0) FDSM_TRY(set_tail_aside(*file, path_, 0, in_doubt));
+  FDSM_TRY(file->replace_tail(0, ""));
+  FDSM_TRY(old->copy_tail(0, path_));
+  FDSM_TRY(file->replace_tail(old->end().length, *header));
+  if (::unlink(rotated.c_str()) == 0 && sync_name(rotated)) return {};
+  return fail_errno("cannot remove " + rotated.string());
+}
+
 Checked<void> KeptFile::begin_attempt(Attachment& self, const job::JobRecord& job) {
   ARRAYS_TRY(or_refusal(claim(self, work_of(self, job))));
   if (job.step != 0) return {};
@@ -159,9 +195,9 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
       [&](FileNote& noted, std::optional<std::uint64_t> others_first) -> Checked<void> {
         const std::array<std::uint64_t, 3> restore{cluster_of(self), job.attempt, job.restore};
         const bool same_run = is_of_this_run(noted, self, job);
-        const bool is_restart = same_run && noted.restore[1] != job.attempt;
+        const Past past = past_of(noted, self, job);
         if (std::exchange(noted.restore, restore) == restore) return {};
-        const auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
+        auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
         ARRAYS_TRY(file);
         const bool is_new = noted.file_id == 0;
         const bool only_ours = noted.rank != FileNote::several && (!is_new || file->end().length == 0);
@@ -181,7 +217,20 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         });
         std::erase_if(*records,
                       [&](const FileRecord& record) { return !is_new && record.file_id != noted.file_id; });
-        const FileEnd end = records->empty() ? noted.first : records->front().end;
+        FileEnd end = records->empty() ? noted.first : records->front().end;
+        const bool was_kept = !is_new && !records->empty() && records->front().step == job.step;
+        const bool was_kept_since = !is_new && records->empty() && !was_left && noted.first_step == job.step;
+        const std::uint64_t mark = was_kept ? end.mark() : 0;
+        // An inode tells nothing in a copy of the folder.
+        const bool is_another = was_kept && end.length == 0 && end.inode != 0 &&
+                                end.inode != file->end().inode && rotations::mark_of(path_) == mark;
+        const bool repeats = past == Past::failed || past == Past::stopped || file_id_ != 0;
+        const bool was_rotated = (was_kept || was_kept_since) && rotations::has_any_since(path_, mark);
+        if (was_rotated && repeats) {
+          ARRAYS_TRY(or_refusal(rotations::take_back(
+              path_, mark, [&](const auto& rotated) { return bring_back(rotated, !same_run); })));
+          ARRAYS_TRY(or_refusal(file->reopen()));
+        }
         const bool is_known = !is_new || !records->empty();
         Checked<bool> fits = is_known && !(was_left && records->empty());
         // An empty file has nothing but its note to be known by.
@@ -189,11 +238,13 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         ARRAYS_TRY(fits);
         // Nobody has chosen to go on without it, and the repeated step may rotate a new one onto the saved
         // text.
-        if (!*fits && !is_new && is_restart && !records->empty() && records->front().step == job.step) {
+        if ((was_kept && past == Past::failed && (!*fits || is_another)) ||
+            (was_rotated && past != Past::ended && rotations::has_any_since(path_, mark))) {
           return arrays::refuse(
               path_.string() +
-              " has been rotated, removed or replaced since the checkpoint, so steps "
-              "would be lost or come twice; put it back if you want it, and go on with --continue");
+              " has been rotated, removed or replaced since the checkpoint, so steps would be "
+              "lost or come twice; put it back, or remove " +
+              beside(path_, ".fdsm").string() + " to do without it, and go on with --continue");
         }
         const bool has_others_output =
             *fits && others_first && file->end().length > std::max(*others_first, end.length);
@@ -204,6 +255,8 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
                                 " to have all that set aside, and give each job a file of its own");
         }
         const bool is_outdated = *fits && !records->empty() && records->front().is_outdated;
+        if (is_another || rotations::has_any_since(path_, 0) || was_rotated)
+          ARRAYS_TRY(or_refusal(rotations::forget(path_)));
         if (!*fits || has_others_output || is_outdated) {
           if (is_outdated) {
             say(path_.native(), " is not cut back, since another program has taken the checkpoint of step ",
@@ -231,7 +284,7 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         const bool in_doubt =
             !same_run || records->empty() || records->front().step != job.step || end.length == 0;
         return or_refusal(cut(*file, end.length, in_doubt)).map([&](bool changed) {
-          noted.was_cut = changed ? 1 : 0;
+          noted.was_cut = changed || was_rotated ? 1 : 0;
         });
       });
   ARRAYS_TRY(note);
@@ -277,7 +330,8 @@ Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t s
     work_ = note->work;
     file_id_ = note->file_id;
   }
-  const FileRecord record{work_, file_id_, step, file->end()};
+  FileRecord record{work_, file_id_, step, file->end()};
+  record.end.mark() = rotations::mark_of(path_);
   return store.put(key_, &record, step);
 }
 

@@ -5,6 +5,7 @@
 
 #include "client/mapping.h"
 #include "client/output/rewritten_files.h"
+#include "client/output/rotations.h"
 #include "client/output/unseen_failures.h"
 #include "job/participant.h"
 
@@ -73,7 +74,10 @@ Result<> begin_with(const NodeLink& link, const Result<bool>& sees_new_threads) 
 Result<> begin(const NodeLink& link) {
   const Result<bool> sees_new_threads = prepare_for_guard();
   state.keeps_file = true;
-  if (sees_new_threads) watch_unseen_failures();
+  if (sees_new_threads) {
+    watch_unseen_failures();
+    rotations::watch();
+  }
   return begin_with(link, sees_new_threads);
 }
 

@@ -1,0 +1,198 @@
+// Nothing that runs inside `rename` waits for a lock or allocates, since logs are rotated in signal handlers.
+#include "client/output/rotations.h"
+
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "client/connection/process.h"
+#include "client/interpose/interposed.h"
+#include "client/output/file_bytes.h"
+#include "client/output/flushing.h"
+#include "client/output/kept_paths.h"
+#include "system/files.h"
+
+namespace fdsm::rotations {
+namespace {
+
+namespace fs = std::filesystem;
+using Path = std::array<char, PATH_MAX>;
+
+constexpr const char* ending = ".fdsm-moves";
+
+/// The stored form. Each follows its two paths, so that the list is read from its end.
+struct Move {
+  std::array<char, 8> format{'f', 'd', 'm', 'o', 'v', 'e', '1', '\n'};
+  std::uint64_t mark = 0;   ///< Zero for an older file, which has made way for the next move.
+  std::uint64_t inode = 0;  ///< Zero at the start of a list.
+  std::uint64_t length = 0;
+  std::uint32_t from_bytes = 0;
+  std::uint32_t to_bytes = 0;
+
+  [[nodiscard]] std::uint64_t bytes() const { return sizeof(Move) + from_bytes + to_bytes; }
+  [[nodiscard]] bool lies_at(const std::string& path) const {
+    struct stat file{};
+    return ::lstat(path.c_str(), &file) == 0 && file.st_ino == inode &&
+           std::cmp_greater_equal(file.st_size, length);
+  }
+};
+
+/// The last renamings, of which each has freed the name that the next has taken.
+struct Chain {
+  std::array<char, 128 << 10> text;
+  std::size_t bytes;
+  std::string_view freed;
+};
+constinit Chain chain{};
+constinit std::atomic_flag is_chain_in_use;
+
+int plain_rename(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) {
+  const Arguments arguments{static_cast<unsigned>(from_folder), word(from), static_cast<unsigned>(to_folder),
+                            word(to), flags};
+  return static_cast<int>(unchecked_syscall(flags == 0 ? SYS_renameat : SYS_renameat2, arguments));
+}
+
+/// From the root, and with no link before its last name. Empty if its folder is missing.
+std::string_view resolve(int start, std::string_view path, Path& room) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  room[path.copy(room.data(), std::min(path.size() - name.size(), room.size() - 1))] = '\0';
+  const Fd folder{::openat(start, room[0] != '\0' ? room.data() : ".", O_PATH | O_CLOEXEC)};
+  std::array<char, 40> link{};
+  std::ignore = std::snprintf(link.data(), link.size(), "/proc/thread-self/fd/%d", folder.get());
+  const ssize_t count = ::readlink(link.data(), room.data(), room.size());
+  if (count <= 0 || count + 1 + name.size() > room.size()) return {};
+  std::size_t bytes = count;
+  if (bytes > 1) room[bytes++] = '/';
+  return {room.data(), bytes + name.copy(&room[bytes], name.size())};
+}
+
+/// A rotation that cannot be noted goes ahead, as it may be what frees the disk.
+int rotate(std::string_view kept, std::span<const std::string_view> note, const auto& rename) {
+  const int folder = static_cast<int>(kept.rfind('/')) + 1;
+  Path path{};
+  std::ignore = std::snprintf(path.data(), path.size(), "%.*s.%.*s%s", folder, kept.data(),
+                              static_cast<int>(kept.size()) - folder, &kept[folder], ending);
+  Fd list{::open(path.data(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600)};
+  if (status_behind(list.get()).st_uid != ::geteuid()) list.reset();
+  const auto take_out = [&, before = static_cast<off_t>(length_of(list.get()))] {
+    const int cause = errno;
+    std::ignore = ::ftruncate(list.get(), before);
+    errno = cause;
+  };
+  const auto add = [&](std::string_view part) { return write_at(list.get(), length_of(list.get()), part); };
+  if (!std::ranges::all_of(note, add) || ::fdatasync(list.get()) != 0) take_out();
+  const int result = rename();
+  if (result != 0) take_out();
+  return result;
+}
+
+int rename_with(int from_folder, const char* from_name, int to_folder, const char* to_name, unsigned flags) {
+  const auto rename = [&] { return plain_rename(from_folder, from_name, to_folder, to_name, flags); };
+  struct stat file{};
+  if ((flags & ~RENAME_NOREPLACE) != 0 || from_name == nullptr || to_name == nullptr ||
+      ::fstatat(from_folder, from_name, &file, AT_SYMLINK_NOFOLLOW) != 0 || !S_ISREG(file.st_mode))
+    return rename();
+  const Uncancellable whole;
+  std::array<Path, 2> room{};
+  const std::string_view from = resolve(from_folder, from_name, room[0]);
+  const std::string_view to = resolve(to_folder, to_name, room[1]);
+  const bool is_kept =
+      KeptPath::find([&](const KeptPath& kept) { return kept.path().native() == from; }) != nullptr;
+  const Move move{.mark = is_kept ? random_name() : 0,
+                  .inode = file.st_ino,
+                  .length = static_cast<std::uint64_t>(file.st_size),
+                  .from_bytes = static_cast<std::uint32_t>(from.size()),
+                  .to_bytes = static_cast<std::uint32_t>(to.size())};
+
+  const bool has_chain = !is_chain_in_use.test_and_set();
+  const AtExit released{[&] {
+    if (has_chain) is_chain_in_use.clear();
+  }};
+  if (has_chain && std::exchange(chain.freed, {}) != to) chain.bytes = 0;
+  const std::array note{std::string_view{chain.text.data(), has_chain ? chain.bytes : 0}, from, to,
+                        stored(move)};
+  if (is_kept) return rotate(from, note, rename);
+  const int result = rename();
+  if (result != 0 || !has_chain || chain.bytes + move.bytes() > chain.text.size()) return result;
+  chain.freed = {&chain.text[chain.bytes], from.size()};
+  for (const std::string_view part : std::span{note}.subspan(1))
+    chain.bytes += part.copy(&chain.text[chain.bytes], part.size());
+  return 0;
+}
+
+int rename_at(int from_folder, const char* from, int to_folder, const char* to) {
+  return rename_with(from_folder, from, to_folder, to, 0);
+}
+int rename_here(const char* from, const char* to) { return rename_at(AT_FDCWD, from, AT_FDCWD, to); }
+
+Fd open_list(const fs::path& kept) {
+  const fs::path path = beside(kept, ending);
+  return Fd{is_own_file(path) ? ::open(path.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC) : -1};
+}
+
+/// And where it ends. A kill may have left a part of one more, which has not been made.
+std::pair<Move, std::uint64_t> last_in(const Fd& list) {
+  const std::uint64_t length = length_of(list.get());
+  const std::uint64_t from = length - std::min<std::uint64_t>(length, 4 * sizeof(Path));
+  const auto tail = read_at(list.get(), from, length - from);
+  if (!tail || tail->size() < sizeof(Move)) return {};
+  const Move none;
+  const std::size_t at = tail->rfind(stored(none.format), tail->size() - sizeof(Move));
+  if (at == std::string::npos) return {};
+  return {from_stored<Move>(std::string_view{*tail}.substr(at)).value_or(none), from + at + sizeof(Move)};
+}
+
+}  // namespace
+
+void watch() {
+  [[maybe_unused]] static const bool done = divert(std::to_array<Route>({
+      {flushing::libc().find<void>("rename"), at<void>(word(rename_here))},
+      {flushing::libc().find<void>("renameat"), at<void>(word(rename_at))},
+      {flushing::libc().find<void>("renameat2"), at<void>(word(rename_with))},
+  }));
+}
+
+std::uint64_t mark_of(const fs::path& kept) {
+  if (const std::uint64_t mark = last_in(open_list(kept)).first.mark) return mark;
+  struct stat folder{};
+  ::stat(kept.parent_path().c_str(), &folder);
+  return folder.st_ino;
+}
+
+bool has_any_since(const fs::path& kept, std::uint64_t mark) {
+  const Move last = last_in(open_list(kept)).first;
+  return last.inode != 0 && (last.mark == 0 || last.mark != mark);
+}
+
+Result<> take_back(const fs::path& kept, std::uint64_t mark, const BringBack& bring_back) {
+  const Fd list = open_list(kept);
+  while (has_any_since(kept, mark)) {
+    const auto [last, end] = last_in(list);
+    const auto paths = read_at(list.get(), end - last.bytes(), std::min(last.bytes(), end));
+    if (!paths || paths->size() != last.bytes()) return fail("cannot read " + beside(kept, ending).string());
+    const std::string from = paths->substr(0, last.from_bytes);
+    const std::string to = paths->substr(last.from_bytes, last.to_bytes);
+    const bool is_away = last.lies_at(to) && !last.lies_at(from);
+    if (last.mark != 0) {
+      if (from != kept || !(is_away || last.lies_at(from))) return {};
+      if (is_away) FDSM_TRY(bring_back(to));
+    } else if (is_away && ::access(from.c_str(), F_OK) != 0) {
+      FDSM_TRY(rotations::move(to, from));
+    }
+    if (::ftruncate(list.get(), static_cast<off_t>(end - last.bytes())) != 0 || ::fdatasync(list.get()) != 0)
+      return fail_errno("cannot write " + beside(kept, ending).string());
+  }
+  return {};
+}
+
+Result<> forget(const fs::path& kept) {
+  return write_private_file(beside(kept, ending), stored(Move{.mark = random_name()}));
+}
+
+Result<> move(const fs::path& from, const fs::path& to) {
+  if (plain_rename(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), 0) == 0 && sync_name(to)) return {};
+  return fail_errno("cannot move " + from.string() + " back");
+}
+
+}  // namespace fdsm::rotations
