@@ -36,6 +36,7 @@ struct Farewell {
   std::atomic<bool> dismissed;      ///< It has seen that the signal which ends it came from its own rank.
   std::atomic<int> last_signal;     ///< It has raised that with the default action, perhaps to pass it on.
   std::atomic<bool> was_signalled;  ///< That signal is known to be another process's.
+  std::atomic<int> sender;          ///< Of the signal that ends it, if it has seen that.
   struct Victim {
     int pid;  ///< Negated for a group.
     std::int16_t signal;
@@ -46,9 +47,17 @@ struct Farewell {
   std::array<std::atomic<Victim>, 256> victims;
   static_assert(std::atomic<Victim>::is_always_lock_free);
   std::atomic<std::uint32_t> victim_count;
+  struct Command {
+    int pid;
+    std::uint32_t fork_count;  ///< As it began.
+  };
+  /// The last that it has started or become.
+  std::array<std::atomic<Command>, 256> commands;
+  std::atomic<std::uint32_t> command_count;
 
   [[nodiscard]] static bool serves_parent(Role role) { return role == Role::worker || role == Role::child; }
   void note_victim(Victim victim) { victims[victim_count++ % victims.size()] = victim; }
+  void note_command(Command command) { commands[command_count++ % commands.size()] = command; }
 };
 
 /// A process that did not end well.

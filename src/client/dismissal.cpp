@@ -74,6 +74,7 @@ void on_ending_signal(int signal, siginfo_t* info, void* /*context*/) {
   if (farewell != nullptr && info->si_pid != ::getpid()) {
     farewell->dismissed = sender != 0 && (sender == ::getppid() || ::getpgid(sender) == ::getpgrp());
     farewell->was_signalled = true;
+    farewell->sender = sender;
   }
   std::ignore = std::signal(signal, SIG_DFL);
   std::ignore = std::raise(signal);

@@ -1,9 +1,11 @@
 #include "client/farewell.h"
 
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <cstdlib>
 
+#include "client/commands.h"
 #include "client/connection/caller.h"
 #include "client/dismissal.h"
 #include "client/guard/thread_timers.h"
@@ -17,6 +19,7 @@ namespace {
 constinit std::atomic<Farewell*> own{nullptr};
 /// A child has its parent's `own`, but not the memory. One of vfork has both.
 constinit std::atomic<int> owner{0};
+constinit std::atomic<unsigned> owners_depth{0};
 
 // Under exclusively().
 /// Never freed, and always within reach, or LeakSanitizer would make the program fail.
@@ -69,6 +72,7 @@ void take_up(Farewell& farewell, Farewell::Role role, const job::Ticket& ticket)
   farewell.rank = ticket.rank;
   farewell.role = role;
   own = &farewell;
+  owners_depth = fork_depth();
   owner = ::getpid();
 }
 
@@ -88,6 +92,13 @@ void take_up(Farewell& farewell, Farewell::Role role, const job::Ticket& ticket)
 
 Farewell* own_farewell() { return owner == ::getpid() ? own.load() : nullptr; }
 
+Farewell* farewell_in_reach() {
+  // A child of a raw fork has the same depth, but not the memory.
+  const bool shares_memory = own != nullptr && owner == ::getppid() && owners_depth == fork_depth() &&
+                             ::msync(at<void>(word(own.load()) / page_size * page_size), 1, MS_ASYNC) == 0;
+  return shares_memory ? own.load() : own_farewell();
+}
+
 void forbid_success() {
   step_in_front_of_exits();
   failed_process = ::getpid();
@@ -95,6 +106,7 @@ void forbid_success() {
 
 RankHandle::RankHandle(NodeLink& link, const job::Ticket& ticket) : link_(link) {
   step_in_front_of_exits();
+  watch_commands();
   bool first = false;
   thread_timers::exclusively([&] {
     first = own_farewell() == nullptr || own.load()->role == Farewell::Role::starter;

@@ -8,6 +8,8 @@ namespace fdsm {
 
 /// Null in a process that is no part of a rank. Safe in signal handlers.
 [[nodiscard]] Farewell* own_farewell();
+/// In a child of vfork, that is its parent's.
+[[nodiscard]] Farewell* farewell_in_reach();
 
 /// From now on, this process exits with 1 where it would with 0.
 void forbid_success();

@@ -1,5 +1,7 @@
 #include "programs/endings.h"
 
+#include "system/fork_count.h"
+
 namespace fdsm {
 
 namespace {
@@ -152,6 +154,17 @@ std::optional<BadEnd> Endings::judge(const Watched& dead) const {
   return bad_end_of(dead.process.pid(), *dead.farewell, dead.process.exit(), answers);
 }
 
+bool Endings::is_command_of(std::uint32_t rank, int pid) const {
+  const auto is_it = [&](Farewell::Command one) {
+    return one.pid == pid && no_pid_reused_since(one.fork_count);
+  };
+  const auto has_run_it = [&](const auto& entry) {
+    return entry.second.rank == rank && std::ranges::any_of(entry.second.farewell->commands, is_it);
+  };
+  return pid != 0 &&
+         (std::ranges::any_of(ranks_.at(rank).commands, is_it) || std::ranges::any_of(watched_, has_run_it));
+}
+
 bool Endings::was_dismissed(const Watched& dead) const {
   const Farewell& farewell = *dead.farewell;
   const auto was_sent = [&](int signal) { return signal > 0 && signal < NSIG && dead.was_sent[signal]; };
@@ -159,6 +172,7 @@ bool Endings::was_dismissed(const Watched& dead) const {
   if (!end && farewell.exited) end = Exit{.code = farewell.status};
   if (!end && farewell.last_signal != 0) end = Exit{.signal = farewell.last_signal};
   if (farewell.dismissed || (end && was_sent(end->signal))) return true;
+  if (is_command_of(dead.rank, farewell.sender)) return true;
   if (!dead.dismissed) return false;
   if (dead.was_sent[SIGKILL] || dead.outlasts_work || ranks_.at(dead.rank).has_exited) return true;
   // A signal that it has outlived excuses neither a failure nor another's signal.
@@ -187,6 +201,11 @@ void Endings::on_death(ProcessId id) {
       !bad_end_of(0, *dead.farewell, dead.process.exit(), true)) {
     rank.doubt.reset();
     for (auto& [other, one] : watched_) one.outlasts_work |= one.rank == number;
+  }
+  for (const Farewell::Command command : dead.farewell->commands) {
+    if (command.pid == 0) break;
+    if (rank.commands.size() == dead.farewell->commands.size()) rank.commands.pop_front();
+    rank.commands.push_back(command);
   }
   forget(id);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bitset>
+#include <deque>
 #include <map>
 
 #include "engine/engine.h"
@@ -58,6 +59,7 @@ class Endings {
     std::optional<BadEnd> doubt{};
     /// Of a worker that had outlived the rank's programs. It counts if another attaches.
     std::optional<BadEnd> left_behind{};
+    std::deque<Farewell::Command> commands{};  ///< The last of its processes that have gone.
   };
 
   /// Null for a process that is not watched, or whose pid this node cannot see.
@@ -65,6 +67,7 @@ class Endings {
   void forget(ProcessId id);
   /// Also before a process is watched, since it may have the pid of an earlier victim.
   void note_dismissals(std::uint32_t rank);
+  [[nodiscard]] bool is_command_of(std::uint32_t rank, int pid) const;
   [[nodiscard]] bool was_dismissed(const Watched& dead) const;
   void on_death(ProcessId id);
   [[nodiscard]] bool has_principal(std::uint32_t rank) const;

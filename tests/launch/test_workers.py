@@ -149,7 +149,26 @@ class Workers(Wrapped):
             self.assert_restarts(self.job('exec "$@"', strike + "os.wait()", ranks=1), 1)
 
     def test_a_parent_may_end_them_with_a_command(self):
-        strike = f"{STOPPED}\nos.system('kill %d' % child); {GOES_ON}"
+        ways = (
+            "os.system(f'kill {child}')",
+            "os.system(f'pkill -s {child}')",
+            "__import__('subprocess').run(['kill', str(child)], start_new_session=True)",
+            "os.waitpid(os.posix_spawnp('kill', ['kill', str(child)], os.environ), 0)",
+            "os.spawnlp(os.P_WAIT, 'kill', 'kill', str(child))",
+        )
+        strike = "".join(f"{STOPPED}\n{way}; {GOES_ON}\n" for way in ways)
+        self.assert_ends(self.job('exec "$@"', strike, ranks=1), 0, "0 restarts")
+
+    def test_a_shell_command_beside_one_runs_as_it_does_alone(self):
+        lines = "exit 3", "kill -INT $PPID", "kill -INT $$", "exec grep ^Sig[BI] /proc/self/status > masks"
+        outcome = f"[os.system(line) for line in {lines}], open('masks').read()"
+        strike = f"signal.signal(2, lambda *_: print('heard')); alone = {outcome}\n{STOPPED}\n"
+        strike += f"assert alone == ({outcome}); die(2); os.kill(child, 9); os.wait()"
+        status, output = self.job('exec "$@"', strike, ranks=1)
+        self.assertEqual((status, output.count("heard")), (0, 1), output)
+
+    def test_also_with_one_that_a_command_starts(self):
+        strike = f"{STOPPED}\nos.system('echo %d | xargs kill' % child); {GOES_ON}"
         status, output = self.job('exec "$@"', strike, ranks=1)
         self.assertEqual(status, 0, output)
         with known_issue("kill-command-fails-job"):
@@ -159,7 +178,8 @@ class Workers(Wrapped):
         strike = f"signal.signal(2, signal.SIG_IGN)\n{STOPPED}\n"
         strike += "os.kill(child, 2); import subprocess as s\n"
         strike += "s.Popen('while kill -0 %d; do sleep 0.1; done' % child, shell=True)\n"
-        strike += "stranger = 'import os; os.kill(%d, 15)' % child\n"
+        strike += "stranger = 'import os; os.wait() if os.fork() else (os.setsid(), os.kill(%d, 15))'"
+        strike += " % child\n"
         strike += f"os.spawnl(os.P_WAIT, sys.executable, sys.executable, '-c', stranger); {GOES_ON}"
         self.assert_restarts(self.job('exec "$@"', strike, ranks=1), 1)
 

@@ -1,6 +1,6 @@
 # A worker that its parent ended with a command counted as killed
 
-Status: open.
+Status: narrowed.
 
 **Found by** an independent tester of [the new verdicts](../launching/workers-end-unseen.md). Release 0.3.0 did not have it.
 
@@ -8,15 +8,12 @@ Status: open.
 
 **Cause.** The victim learns the sender's pid, but the command has mostly gone before it can look.
 
-**Built, and taken out.** The library stood in front of `system`, `exec`, `posix_spawn` and `waitpid`, and read the commands.
+**Fix.** The victim leaves that pid for its node. A rank's attached processes leave the pid of each command that they start, by `system`, `posix_spawn` or a child's `exec`. The node compares the two, unless the machine has forked often enough since for the pid to come again. libc's `system` hides the pid, so a process that has children gets the library's own. That puts `exec` before a lone `pkill`, as bash would. No line's text excuses anything.
 
-| version | result |
-| --- | --- |
-| A line with the word `kill` claimed the pids that were given out while it ran | A watchdog's `while kill -0` excused an operator's signal, and a half step ended with status 0 |
-| Only lines that do nothing else, with the victims taken from the arguments | It passed those cases. But it needs a parser of shell lines, misses scripts and `popen`, and still excuses an outsider during a `pkill` |
+**Built, and taken out.** Reading the commands: a line with the word `kill` let a watchdog's `while kill -0` excuse an operator's signal, and a parser of shell lines still excused an outsider during a `pkill`.
 
-A needless restart is better than a hidden kill. Excusing every sender that has gone would excuse an operator's `pkill`, and only root can follow forks.
+**What remains.** A sender that a command has started in turn, as in `pgrep | xargs kill`, or that `popen` has. The victim and its node then see what they do for an operator's `kill`: a pid that has gone. `test_also_with_one_that_a_command_starts` and `test_a_signal_that_one_ignores_*` are those two histories, and a needless restart is better than a hidden kill. To follow a command's forks takes `ptrace` or a seccomp filter, which would stop debuggers and setuid programs. SIGKILL names no sender.
 
-**Test.** `kill-command-fails-job`, in `launch.workers`.
+**Test.** `launch.workers`, `test_a_parent_may_end_them_with_a_command`, and `kill-command-fails-job` for the rest.
 
-**Cost.** None.
+**Cost.** One read of /proc/stat for each command.

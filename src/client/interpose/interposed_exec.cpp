@@ -4,6 +4,7 @@
 
 #include <cstdarg>
 
+#include "client/commands.h"
 #include "client/connection/family.h"
 #include "client/farewell.h"
 #include "client/interpose/interposed.h"
@@ -25,6 +26,7 @@ constinit Next<int(int, const char*, Strings, Strings, int)> next_execveat{"exec
 template <class Function, class... Argument>
 int leave_by(Next<Function>& exec, Argument... arguments) {
   family::before_exec();
+  note_command(::getpid());
   Farewell* const farewell = own_farewell();
   if (farewell != nullptr) farewell->left = true;
   const int failure = exec(arguments...);
