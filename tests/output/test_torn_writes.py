@@ -5,7 +5,7 @@ import sys
 import unittest
 
 from models import ModelTest, flags_of, python
-from user import run
+from user import cluster, run, socket_of
 
 # With $TEAR, the process dies before the nth change of a file in out/. It lists the syncs in any case.
 SHIM = r"""
@@ -40,6 +40,7 @@ SHIM = r"""
     int fsync(int file) { return dprintf(2, "synced a name\n"), syscall(SYS_fsync, file); }
     int fdatasync(int file) {
       if (name_of(file)) dprintf(2, "synced %s\n", name_of(file));
+      if (is_output(file) && getenv("DIES_IN_SYNC")) raise(SIGKILL);
       return is_output(file) && getenv("BAD_DISK") ? syscall(SYS_fdatasync, -1) : 0;
     }"""
 
@@ -346,6 +347,26 @@ class TornWrites(ModelTest):
               return H5Dclose(set) || H5Fclose(file) || fdsm_detach(dsm) || MPI_Finalize();
             }""", *flags_of("hdf5-openmpi"))
         self.mpi_job(model)
+
+    def test_a_close_does_not_go_back_to_between_a_compressed_chunk_and_its_index(self):
+        code = """
+            import h5py, numpy
+            def add(row):
+                with h5py.File("out/x", "r+" if row else "w") as file:
+                    rows = file.require_dataset("x", (9, 99), float, chunks=(9, 99), compression="gzip")
+                    rows[row] = numpy.sin(numpy.arange(99) + row)
+            if block.restore() == 0:
+                add(0), add(1), block.checkpoint(1)
+                if os.fork() == 0:
+                    os.environ["DIES_IN_SYNC"] = "1"; add(2), os._exit(0)
+                assert os.wait()[1] == 9
+                os.kill(os.getpid(), 9)
+            assert h5py.File("out/x", "a")["x"][1, 0] == numpy.sin(1)
+            """
+        self.model(code)
+        with cluster(self.folder / "alone", 5):
+            alone = "env", "LD_PRELOAD=./shim.so", f"FDSM_SOCKET={socket_of(self.folder / 'alone')}"
+            run("sh", "-c", '"$@"; test $? = 137 && "$@"', "sh", *alone, *python(code), cwd=self.folder)
 
     def test_a_flush_syncs_no_folder(self):
         output = self.model("""

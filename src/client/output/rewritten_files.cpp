@@ -42,7 +42,8 @@ struct OpenFile {
   std::optional<Format> format;
   bool is_new = false;  ///< It holds nothing of any checkpoint.
   bool is_unsynced = false;
-  bool is_torn = false;  ///< By a write that has failed.
+  bool is_torn = false;         ///< By a write that has failed.
+  bool is_overwritten = false;  ///< With no undo file, since it was last whole.
   bool has_no_room_beside = false;
   int sync_failure = 0;  ///< The kernel reports it only once.
   std::optional<UndoFile> undo;
@@ -59,11 +60,13 @@ struct OpenFile {
     if (!hold && listed.has_begun()) hold = listed.hold(mark.fd());
     if (listed.was_ended() || (undo && undo->is_left_behind())) {
       hold = {};
+      const bool may_be_overwritten = undo && !undo->is_empty();
       FDSM_TRY(settle(true));
+      is_overwritten = may_be_overwritten;
     }
     if (undo) return {};
     if (!hold && format == Format::hdf5) hold = listed.hold(mark.fd());
-    if (!hold && rearrangement == nullptr) return {};
+    if (!hold && (rearrangement == nullptr || is_overwritten)) return {};
     auto begun = UndoFile::begin(mark.fd(), !is_new);
     if (!begun) {
       const int cause = begun.error().code;
@@ -88,7 +91,7 @@ struct OpenFile {
     if (!undo || !listed.has_begun() || listed.was_ended() || !mark.intact()) return settle(false);
     FDSM_TRY(sync_if(!is_new));
     is_unsynced = is_new;
-    is_torn = false;
+    is_torn = is_overwritten = false;
     return undo->empty();
   }
 
@@ -102,7 +105,7 @@ struct OpenFile {
       return fail_errno("cannot remove " + undo->path().string());
     const bool has_changed_folder = undo || is_new;
     undo.reset();
-    is_torn = false;
+    is_torn = is_overwritten = false;
     const AtExit unlisted{[&] { listed.end(); }};
     if (!syncs) return {};
     if (has_changed_folder && !sync_name(path_behind(mark.fd())))
@@ -179,6 +182,9 @@ ssize_t write_with(Slot& slot, const void* data, std::size_t bytes, off_t place,
   return change(
       slot, [&](UndoFile& undo) { return undo.before_write(at, bytes); },
       [&](std::optional<UndoFile>& undo) {
+        OpenFile& file = slot.file;
+        file.is_overwritten |=
+            !undo && file.format == Format::hdf5 && at != 0 && at < length_of(file.mark.fd());
         const ssize_t count = call();
         if (undo && count > 0)
           undo->after_change(at, {static_cast<const char*>(data), static_cast<std::size_t>(count)});

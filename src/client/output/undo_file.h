@@ -33,6 +33,7 @@ class UndoFile {
   [[nodiscard]] Result<> save_in_turn(std::uint64_t from, std::uint64_t until);
   /// The file is whole again, and is to go back no further than this.
   [[nodiscard]] Result<> empty();
+  [[nodiscard]] bool is_empty() const { return is_empty_; }
   /// It is empty, and the file has another name by now.
   [[nodiscard]] bool is_left_behind() const { return is_empty_ && path_for(descriptor_) != path_; }
 
