@@ -106,6 +106,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   void met_for_checkpoint() override;
   void thawed() override;
   [[nodiscard]] bool sections_wait() const override;
+  [[nodiscard]] bool outsider_waits() const override { return outsider_waits_; }
 
  private:
   /// Stands for the node in the calls that it makes itself.
@@ -198,6 +199,9 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] bool borrows(ProcessId id) const { return processes_.at(id).borrows; }
   void review_borrower(ProcessId id, Process& process);
   [[nodiscard]] bool may_write(ProcessId id, PageId page) const;
+  /// These two are for Block::watched. If the second is true, it sees to that.
+  void follow_watch();
+  [[nodiscard]] bool must_end_watch(const Process& writer, PageId page);
   [[nodiscard]] std::uint64_t mark_stores(ProcessId id);
   /// All that its family may have made or seen, up to that mark.
   [[nodiscard]] bool stores_saved(ProcessId id, std::uint64_t mark) const;
@@ -243,6 +247,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   /// When each rank that is in a checkpoint lets its own process begin sections again. Zero once it has.
   std::map<std::uint32_t, Time> own_sections_from_;
   Custody custody_;
+  bool outsider_waits_ = false;
   bool holds_some_back_ = false;
   Era era_;
   std::uint32_t lost_stores_of_ = 0;  ///< The highest such attempt.

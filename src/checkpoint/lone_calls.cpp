@@ -161,7 +161,7 @@ Task LoneCalls::take(Lone& lone) {
 
   co_await lone.cut(Procedure::Saving::unlent);
   co_await lone.replicate(Procedure::Saving::unlent);
-  job::Commit commit{.step = lone.call.purpose.argument};
+  job::Commit commit{.step = lone.call.purpose.argument, .by_restorer = last_restorer_ == lone.process};
   const Procedure::Change if_allowed = std::bind_front(&LoneCalls::change, this, std::ref(lone));
   const Procedure::Check check = [&] { return await_check(lone); };
   co_await lone.commit(commit, /*others_write=*/true, if_allowed, check);
@@ -206,6 +206,7 @@ Task LoneCalls::restore(Lone& lone) {
 
   if (lone.going() && ordered.applied) {
     lone.answer.value = ordered.record.step;
+    last_restorer_ = lone.process;
     users_.forget_locks(lone.process);
     co_await lone.finish_restore();
     co_return users_.stores_given_up(lone.process);

@@ -65,6 +65,7 @@ class LoneCalls {
   CheckpointUsers& users_ = parts_.users;
   const job::JobRecord& record_ = parts_.record;
   std::map<ProcessId, Lone> calls_;
+  std::optional<ProcessId> last_restorer_;
 };
 
 }  // namespace fdsm

@@ -8,8 +8,16 @@ void Reopener::advance() {
   if (std::exchange(block_, context_.era.block) != context_.era.block) block_since_ = context_.now;
   const bool awaited = parts_.coherence.local().waits_for_record() ||
                        ((context_.restoring() || context_.job_restoring()) && parts_.users.sections_wait());
+  if (block_.now == Block::watched && parts_.users.outsider_waits() && !agent_.busy())
+    agent_.start(end_watch());
   if (awaited && !agent_.busy()) agent_.start(open_block());
   agent_.advance();
+}
+
+Task Reopener::end_watch() {
+  job::Submitted changed;
+  const job::Event reopen = job::ReopenBlock{block_};
+  co_await agent_.submit(reopen, changed);
 }
 
 Task Reopener::open_block() {

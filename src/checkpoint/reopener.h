@@ -1,5 +1,6 @@
 // Does what a store, write or lock of this node waits for in the job record: it notes the job's first change,
-// or ends a checkpoint or restore that its own node may have left. See LocalWork::waits_for_record().
+// or ends a watch, or a checkpoint or restore that its own node may have left. See
+// LocalWork::waits_for_record().
 #pragma once
 
 #include "checkpoint/procedure.h"
@@ -14,6 +15,7 @@ class Reopener {
   void advance();
 
  private:
+  Task end_watch();
   Task open_block();
 
   CheckpointParts& parts_;

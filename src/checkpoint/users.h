@@ -36,6 +36,8 @@ class CheckpointUsers : public OwnCalls {
   virtual void thawed() = 0;
   /// Some lock has been put off.
   [[nodiscard]] virtual bool sections_wait() const = 0;
+  /// So has a write, until the block is no longer `watched`.
+  [[nodiscard]] virtual bool outsider_waits() const = 0;
 };
 
 }  // namespace fdsm

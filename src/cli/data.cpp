@@ -135,7 +135,7 @@ Result<job::JobRecord> DataSession::settle(const DataOptions& options, const job
   if (options.restore) return go_back(*record);
   if (options.accept_loss) {
     // A dump of one array needs no other shard. Without the note, --resume errs on the side of refusing.
-    if (record->held() && !record->active())
+    if ((record->held() || record->contents == job::Contents::kept) && !record->active())
       (void)dump::note_block_as_left({*connection_, std::min<Timeout>(timeout_, time_for_note)},
                                      record->checkpoint);
     FDSM_TRY(record = in_words(job::change_record(*connection_, *record, job::AcceptLoss{}, timeout_)));

@@ -35,6 +35,8 @@ class Coherence final : public Occupant {
   [[nodiscard]] bool knows(PageId page) const { return table_.knows(page); }
   /// Takes back the faults that wait for that shard, and gives their processes.
   [[nodiscard]] std::vector<ProcessId> take_faulters(ShardId shard);
+  /// The pages to which its threads wait to store.
+  [[nodiscard]] std::vector<PageId> stores_awaited_by(ProcessId process);
   /// Ends the writes that are on their way to that shard, but for those to one page.
   void give_up_bundles(ShardId shard, PageId spared);
   /// An acknowledgement waits for a page of that shard that was borrowed.

@@ -88,7 +88,8 @@ bool LocalWork::block_is_closed(const Page& page) const {
 }
 
 bool LocalWork::closed_to_stores(const Page& page) const {
-  return frames_.abandoned() || block_is_closed(page) || frames_.under_load(page);
+  return frames_.abandoned() || block_is_closed(page) || frames_.under_load(page) ||
+         (context_.era.block.now == Block::watched && !context_.watching);
 }
 
 bool LocalWork::leased_as_writer(const Page& page) {

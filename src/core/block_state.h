@@ -24,6 +24,8 @@ enum class Block : std::uint8_t {
   keeping,
   /// Ranks load a copy from an archive, or were cut short. Their checkpoint makes it `held`.
   filling,
+  /// As `settled`, but only ranks have written. Another process's first write waits until it has ended this.
+  watched,
 };
 
 /// It may hold only part of what is being loaded, so programs get none of it.

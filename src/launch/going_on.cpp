@@ -56,13 +56,10 @@ Choice refuse_stranger(const Copy& newest, const JobRecord& record, const Order&
 Choice stay_with_folder(const JobRecord& record, const Order& order) {
   if (erases(record, order)) return nullptr;
   FDSM_TRY(check_may_build_on(record, order));
-  if (order.block_is_written && record.contents == job::Contents::given_up && record.has_checkpoint) {
-    return fail(
-        fmt::format("the block has been written since its job was given up, and a restore would undo that. "
-                    "To go back to step {}, run `fdsm dump --restore`. To keep it, take a checkpoint first, "
-                    "or give --accept-loss to a program that does not restore",
-                    record.step));
-  }
+  // Another command may never restore, and is ended if it does.
+  if (order.block_is_written && record.stake.kind == job::Stake::Kind::restores &&
+      record.stake.command_digest == digest_of(order.command))
+    return fail(job::why_not_restore(record));
   const auto& newest = order.archived.newest;
   const bool is_newest_copy = newest && job::have_same_checkpoint(record, newest->manifest.record);
   // A checkpoint that was loaded by hand is how work is carried over.
@@ -177,6 +174,10 @@ Choice choose_start(const JobRecord& record, const Order& order, Look look) {
       fmt::format("--from starts a new folder, and this one holds step {} of `{}`. Give another --dir, or "
                   "add --fresh to erase it",
                   record.step, record.command.get()));
+}
+
+bool must_look_for_later_writes(const JobRecord& record, const Order& order) {
+  return record.stake && !record.held() && !record.watched() && !order.accept_loss;
 }
 
 std::string archives_refusal(const Order& order) {

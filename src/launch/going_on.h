@@ -15,6 +15,8 @@ enum class Look : std::uint8_t {
 /// Null if the job starts on what the cluster holds. Otherwise one of the order's findings.
 [[nodiscard]] Result<const archive::Copy*> choose_start(const job::JobRecord& record, const Order& order,
                                                         Look look);
+/// For a job that starts on what the cluster holds. See Order::block_is_written.
+[[nodiscard]] bool must_look_for_later_writes(const job::JobRecord& record, const Order& order);
 /// On a blank cluster.
 [[nodiscard]] bool can_go_on_from_archive(const Order& order);
 /// By an option or a requeue, so it may mean work that is elsewhere.

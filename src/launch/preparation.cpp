@@ -28,24 +28,6 @@ Tried<bool> is_written(Connection& connection, Timeout timeout) {
   return *versions != std::uint64_t{0};
 }
 
-/// Whether the checkpoint is that of a job that restores and was given up, for a run with --resume. One that
-/// fails before its restore leaves a record that no longer tells, so each notes what it has found.
-Tried<bool> follows_a_given_up_job(Connection& connection, const JobRecord& record, const Order& order,
-                                   Timeout timeout) {
-  // After another restore, a job may have been given up at the same checkpoint.
-  const std::uint64_t yes = record.checkpoint;
-  const std::uint64_t no = (std::uint64_t{record.restore} + 1) << 32 | record.checkpoint;
-  const PageId page = connection.layout().control_page(job::objection_page);
-  const auto last =
-      job::ask(connection, call::Wait{.page = page, .offset = job::last_resume_offset}, timeout);
-  JOB_TRY(last);
-  const bool follows = !order.accept_loss && record.contents == job::Contents::given_up &&
-                       (last->value == yes || (record.restores && last->value != no));
-  const Operation note{.offset = job::last_resume_offset, .data = job::bytes_of(follows ? yes : no)};
-  JOB_TRY(job::ask(connection, call::Modify{page, note}, timeout));
-  return follows;
-}
-
 }  // namespace
 
 Preparation::Preparation(const Site& site, Timeout call_timeout, Duration patience)
@@ -71,6 +53,7 @@ Tried<> Preparation::complete_findings(Connection& connection, JobRecord& record
       order.archived.others_see_more = so;
     }));
   }
+  order.block_is_written = order.block_is_as_given_up = false;
   const auto choice = choose_start(record, order, Look::last);
   if (!choice || order.fresh) return {};
   const auto note = [&](bool written) { order.block_is_written = written; };
@@ -84,10 +67,10 @@ Tried<> Preparation::complete_findings(Connection& connection, JobRecord& record
 }
 
 Tried<> Preparation::look_for_later_writes(Connection& connection, JobRecord& record, Order& order) const {
-  if (!order.resume || !record.has_checkpoint || (record.held() && !order.accept_loss)) return {};
-  const auto needed = follows_a_given_up_job(connection, record, order, call_timeout_);
-  JOB_TRY(needed);
-  if (!*needed || record.rewinding) return {};
+  if (!must_look_for_later_writes(record, order)) return {};
+  JOB_TRY(job::finish_restore(connection, record, longest_survey_).map([&](const JobRecord& now) {
+    if (now.run == record.run) record = now;
+  }));
   JOB_TRY(reserve_block(connection, record));
   const auto written = dump::has_later_writes({connection, longest_survey_}, record.checkpoint);
   if (!written) return tl::unexpected{Outcome::unavailable};

@@ -87,11 +87,11 @@ void give_up(JobRecord& record) {
   record.contents = had_a_stake && !record.last_job.finished ? Contents::given_up : Contents::whole;
 }
 
-void accept_loss(JobRecord& record) {
+void accept_loss(JobRecord& record, Block opened = Block::settled) {
   settle(record);
   if (record.loading()) return;
   give_up(record);
-  if (record.held()) set_block(record, record.rewinding ? Block::restoring : Block::settled);
+  if (record.held()) set_block(record, record.rewinding ? Block::restoring : opened);
 }
 
 void finish_rewind(JobRecord& record) {
@@ -111,8 +111,11 @@ void finish_job(JobRecord& record) {
     if (record.contents == Contents::unrestored) record.contents = Contents::overwritten;
     return;
   }
+  if (record.stake.command_digest == record.last_job.command_digest) record.stake = {};
+  // To the job that was given up, this one's result is another's write.
+  const bool stays_watched = record.watched() && record.stake && record.contents == Contents::given_up;
   record.contents = Contents::whole;
-  if (record.held()) set_block(record, Block::settled);
+  if ((record.held() || record.watched()) && !stays_watched) set_block(record, Block::settled);
 }
 
 /// Other processes may write again, unless the job's next restore would undo that.
@@ -239,6 +242,7 @@ void erase(JobRecord& record) {
   set_block(record, Block::erasing);
   record.contents = Contents::whole;
   record.has_checkpoint = false;
+  record.stake = {};
   record.step = 0;
   order_rewind(record);
   pin(record, 0);
@@ -266,10 +270,10 @@ Verdict on(JobRecord& record, const BeginJob& event) {
   using Start = BeginJob::Start;
   if (record.revision != event.revision || record.state != State::starting || record.begun) return overtaken;
   if (record.loading() && event.start != Start::erase) return overtaken;
-  if (record.reserved() && event.takes_back) record.contents = Contents::mid_step;
-  if (record.reserved()) set_block(record, event.takes_back ? Block::held : Block::settled);
+  if (record.reserved()) set_block(record, event.untouched ? Block::watched : Block::settled);
   if (event.start == Start::erase) erase(record);
-  if (event.start == Start::accept_loss) accept_loss(record);
+  if (event.start == Start::accept_loss) accept_loss(record, record.stake ? Block::watched : Block::settled);
+  record.stake.guarded = record.stake && !record.held() && event.start != Start::accept_loss;
   if (record.contents == Contents::kept) return overtaken;
   if (record.starts_from_checkpoint()) order_rewind(record);
   // Leave to undo others' writes, or to build on the last job's, must not pass to the next run.
@@ -320,8 +324,11 @@ Verdict on(JobRecord& record, const BeginAttempt& event) {
   if (!record.begun || record.restore != event.restore) return overtaken;
   if (record.erasing()) settle(record);
   if (record.rewinding) finish_rewind(record);
-  if (event.opens_block && record.contents == Contents::at_checkpoint) accept_loss(record);
-  if (!record.held()) set_block(record, state_at_rest(record));
+  if (event.opens_block && record.contents == Contents::at_checkpoint) {
+    accept_loss(record);
+    record.stake = {};
+  }
+  if (!record.held() && !record.watched()) set_block(record, state_at_rest(record));
   record.state = State::running;
   record.attempt = std::max(record.attempt, event.ended) + 1;
   ++record.attempts;
@@ -483,8 +490,17 @@ Verdict on(JobRecord& record, const NoteMove&) {
 
 Verdict on(JobRecord& record, const HoldBlock& event) {
   if (!record.runs(event.attempt)) return overtaken;
+  // The run ends, since a program may not look at what its call returns.
+  if (record.stake.guarded && !record.watched()) {
+    end_run(record, State::failed, 1, why_not_restore(record));
+    record.blame = Blame::program;
+    return accepted;
+  }
   if (record.filling == 0) record.restores = true;
-  if (record.has_checkpoint) record.contents = Contents::mid_step;
+  if (record.has_checkpoint) {
+    record.contents = Contents::mid_step;
+    record.stake = record.stake_of_last_job();
+  }
   set_exclusive(record, true);
   if (!record.held()) set_block(record, Block::held);
   return accepted;
@@ -515,7 +531,7 @@ Verdict on(JobRecord& record, const CloseBlock& event) {
   const bool gives_way = record.block.now == Block::keeping &&
                          (event.state == Block::restoring || event.seniority > record.block.seniority());
   if (gives_way) set_block(record, Block::settled);
-  if (record.block.now != Block::settled) return accepted;
+  if (record.block.now != Block::settled && !record.watched()) return accepted;
   set_block(record, event.state);
   record.block.claim = BlockState::claim_of(event.tries, event.seniority);
   return accepted;
@@ -523,7 +539,8 @@ Verdict on(JobRecord& record, const CloseBlock& event) {
 
 Verdict on(JobRecord& record, const ReopenBlock& event) {
   const bool for_a_call = record.block.now == Block::keeping || record.block.now == Block::restoring;
-  if (record.block != event.closed || !for_a_call || record.rewinding) return overtaken;
+  if (record.block != event.closed || (!for_a_call && !record.watched()) || record.rewinding)
+    return overtaken;
   set_block(record, Block::settled);
   return accepted;
 }
@@ -535,6 +552,8 @@ Verdict on(JobRecord& record, const Commit& event) {
   if (alone && (record.rewinding || record.held() || record.erasing())) return overtaken;
   if (alone) pass_to_outsiders(record);
   if (alone) record.filling = 0;
+  if (event.by_restorer && !record.loading()) record.stake = {};
+  if (!alone) record.stake = record.stake_of_last_job();
   if (record.half_filled() && !event.for_restore) set_block(record, Block::held);
   note_checkpoint(record, event.step, event.lent);
   record.cadence = event.cadence.value_or(record.cadence);

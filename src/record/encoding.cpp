@@ -38,6 +38,7 @@ void for_each_field(Record& r, Visit&& visit) {
   all(r.unattached, r.cadence.max_lost, r.cadence.cost, r.cadence.uptime, r.cadence.between_failures);
   all(r.stop, r.lineage, r.origin, r.filling, r.branches, r.at_start, r.move, r.copy_seen, r.steps_before);
   all(r.run_id, r.job_id, r.stopper, r.blame, r.fewest_hosts, r.program_changed, r.has_committed);
+  all(r.stake.kind, r.stake.command_digest, r.stake.guarded);
 }
 
 /// A bit a node, without the zero bytes at the end.
@@ -167,7 +168,14 @@ struct Reader {
   }
 };
 
+void infer_stake(JobRecord& record) {
+  const bool unfinished =
+      record.held() || record.contents == Contents::kept || (record.restores && !record.last_job.finished);
+  if (record.has_checkpoint && unfinished) record.stake = record.stake_of_last_job();
+}
+
 void upgrade_fourth(JobRecord& record) {
+  infer_stake(record);
   infer_ancestry(record);
   if (record.filling == 0 || record.erasing() || record.loading()) return;
   record.block = record.block.followed_by(Block::filling);
@@ -203,7 +211,11 @@ std::optional<JobRecord> decode(std::span<const std::byte, page_size> page) {
   reader(format);
   if (record.revision == 0) return record;
   const bool is_fourth = format == fourth_format.name;
-  if (format != current_format.name && !is_fourth) return decode_older(page);
+  if (format != current_format.name && !is_fourth) {
+    std::optional<JobRecord> older = decode_older(page);
+    if (older) infer_stake(*older);
+    return older;
+  }
   for_each_field(record, reader);
   reader.rest = page.subspan((is_fourth ? fourth_format : current_format).sets_at);
   for (NodeSet* set : {&record.launchers, &record.usable, &record.placed}) *set = reader.nodes();

@@ -68,9 +68,8 @@ struct BeginJob {
   std::uint64_t origin = 0;
   Filling filling;  ///< Only with an erasure.
   bool branches = false;
-  bool restores = false;  ///< That copy is of this job, which restores.
-  bool takes_back =
-      false;  ///< This job restores and was given up, and nobody has written to the reserved block.
+  bool restores = false;   ///< That copy is of this job, which restores.
+  bool untouched = false;  ///< Nobody has written to the reserved block since its job was given up.
 };
 
 /// From a loader that has found the copy damaged, and takes an earlier one.
@@ -216,6 +215,7 @@ struct CloseBlock {
   std::uint8_t seniority = 0;  ///< It takes the place of a checkpoint that has less.
 };
 /// Calls off the checkpoint or restore that has closed it so, unless a shard may have heard of the restore.
+/// Or ends a watch, for a process outside the job that is about to write.
 struct ReopenBlock {
   BlockState closed;
 };
@@ -229,6 +229,7 @@ struct Commit {
   std::optional<BlockState> closed;  ///< As CloseBlock has left it, if others could write.
   std::optional<Cadence> cadence{};  ///< If the job calls fdsm_step.
   bool stops = false;                ///< No rank has gone on from it, because the run is to stop.
+  bool by_restorer = false;  ///< A process outside any job that has restored, and so took the job's place.
 };
 
 /// A process outside any job goes back to the checkpoint, or takes the first. That gives the last job up.

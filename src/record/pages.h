@@ -16,7 +16,5 @@ inline constexpr std::uint64_t archive_reports_page = 61;
 
 /// In `objection_page`, after the objections. See dump/later_writes.h.
 inline constexpr std::uint16_t block_as_left_offset = 16;
-/// Then what the last --resume found. See launch/preparation.cpp.
-inline constexpr std::uint16_t last_resume_offset = 24;
 
 }  // namespace fdsm::job

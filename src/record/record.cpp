@@ -43,6 +43,14 @@ Rewind JobRecord::rewind_due() const {
   return rewinding ? Rewind{restore, checkpoint, 0, changes_at_checkpoint} : Rewind{};
 }
 
+std::string why_not_restore(const JobRecord& record) {
+  return "the block has been written since its job was given up, and a restore would undo that. To go back "
+         "to step " +
+         std::to_string(record.step) +
+         ", run `fdsm dump --restore`. To keep it, take a checkpoint first, or give --accept-loss to a "
+         "program that does not restore";
+}
+
 std::string_view flaw_in(const JobRecord& record) {
   using enum Contents;
   const auto holds = [&](auto... any) { return ((record.contents == any) || ...); };
@@ -71,6 +79,7 @@ std::string_view flaw_in(const JobRecord& record) {
        "a block that an earlier version lent from is open to others"},
       {!record.rewinding || (record.has_checkpoint && (closed || record.block.now == Block::restoring)),
        "a restore is due that has no checkpoint, or would undo others' writes"},
+      {record.stake ? record.has_checkpoint : !record.watched(), "the block is watched for no job"},
       {!record.erasing() || (!record.has_checkpoint && record.pinned.checkpoint == 0),
        "a checkpoint outlasts an erasure"},
   };

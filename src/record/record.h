@@ -86,6 +86,20 @@ struct LastJob {
   bool finished = false;
 };
 
+/// The last job that has taken or restored a checkpoint, until it finishes. It outlasts that job's being
+/// given up, a load, and runs that do neither, since any later run may yet restore.
+struct Stake {
+  enum class Kind : std::uint8_t { none, checkpoints, restores };
+
+  Kind kind = Kind::none;
+  std::uint64_t command_digest = 0;
+  /// The run has found the block open to others, and has no leave to undo their writes. So it may restore
+  /// only while the block is `watched`.
+  bool guarded = false;
+
+  explicit operator bool() const { return kind != Kind::none; }
+};
+
 /// What one batch job, as Slurm numbers them, has erased with --fresh.
 struct Erasures {
   std::uint64_t batch_job = 0;
@@ -230,6 +244,7 @@ struct JobRecord {
   bool program_changed = false;
   bool rewinding = false;  ///< Shards may have heard of `restore`. All must run it before a write.
   Load load;               ///< Only while the block is `loading`.
+  Stake stake;
 
   [[nodiscard]] bool active() const { return state == State::starting || state == State::running; }
   [[nodiscard]] bool runs(std::uint32_t which) const { return state == State::running && attempt == which; }
@@ -241,6 +256,7 @@ struct JobRecord {
   [[nodiscard]] bool reserved() const {
     return state == State::starting && !begun && block.now == (has_checkpoint ? Block::keeping : Block::held);
   }
+  [[nodiscard]] bool watched() const { return block.now == Block::watched; }
   [[nodiscard]] bool half_filled() const { return block.now == Block::filling; }
   [[nodiscard]] bool erasing() const { return block.now == Block::erasing; }
   [[nodiscard]] bool loading() const { return block.now == Block::loading; }
@@ -258,6 +274,9 @@ struct JobRecord {
   [[nodiscard]] bool attempt_restored() const { return settled == attempt; }
   [[nodiscard]] Milestones milestones() const { return {attempt, checkpoint, restore}; }
   [[nodiscard]] Era era() const;
+  [[nodiscard]] Stake stake_of_last_job() const {
+    return {restores ? Stake::Kind::restores : Stake::Kind::checkpoints, last_job.command_digest};
+  }
 
   /// What the block holds once the running job has changed it.
   [[nodiscard]] Contents contents_once_changed() const;
@@ -273,6 +292,9 @@ struct JobRecord {
   /// there is nothing.
   [[nodiscard]] Rewind rewind_due() const;
 };
+
+/// For a block that has been written since its job was given up.
+[[nodiscard]] std::string why_not_restore(const JobRecord& record);
 
 /// The invariant: what is wrong with the record, or nothing.
 [[nodiscard]] std::string_view flaw_in(const JobRecord& record);

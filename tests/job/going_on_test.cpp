@@ -44,6 +44,23 @@ void require(bool promise_is_kept, const char* otherwise) {
   if (!promise_is_kept) throw std::runtime_error{otherwise};
 }
 
+void submit(Held& folder, const job::Event& event) {
+  folder.record = job::apply(folder.record, event).value();
+}
+
+/// As the leading launcher does.
+void begin_job(Held& folder, Order order, std::uint64_t cluster, bool has_later_writes) {
+  const JobRecord& record = folder.record;
+  submit(folder, run_start(record, order, {.id = cluster, .hosts = {{.address = "a"}}}));
+  if (choose_start(record, order, Look::last) == nullptr && !order.fresh &&
+      must_look_for_later_writes(record, order)) {
+    submit(folder, job::ReserveBlock{record.revision});
+    order.block_is_written = has_later_writes;
+    order.block_is_as_given_up = !has_later_writes;
+  }
+  submit(folder, job_start(record, order));
+}
+
 class History {
  public:
   History(unsigned seed, const Bug& bug, std::map<std::string, int>& seen)
@@ -63,9 +80,6 @@ class History {
 
  private:
   std::size_t below(std::size_t bound) { return random_() % bound; }
-  static void submit(Held& folder, const job::Event& event) {
-    folder.record = job::apply(folder.record, event).value();
-  }
 
   void change_from_outside(Held& folder) {
     folder.truth.touched = true;
@@ -163,8 +177,7 @@ class History {
       submit(folder, job::ConcludeRestore{record.attempt});
     };
     const std::uint64_t cluster = record.cluster != 0 ? record.cluster : ++serial_;
-    submit(folder, run_start(record, order, {.id = cluster, .hosts = {{.address = "a"}}}));
-    submit(folder, job_start(record, order));
+    begin_job(folder, order, cluster, /*has_later_writes=*/false);
     restore();
     if (record.filling == 0) return;
     submit(folder, job::Commit{record.attempt, archive_.back().record.step});
@@ -212,10 +225,89 @@ class History {
   int lines_job_ = 0;  ///< That it has begun.
 };
 
+/// One folder, whose jobs are given up, fail early or never restore, while others write.
+class Takeovers {
+ public:
+  Takeovers(unsigned seed, const Bug& bug, std::map<std::string, int>& seen)
+      : random_(seed), bug_(bug), seen_(seen) {}
+
+  void advance() {
+    const std::size_t lot = below(8);
+    if (lot < 4 || !record_.has_checkpoint) return start();
+    if (lot == 4) return write_from_outside();
+    if (lot == 5) return submit(folder_, job::AcceptLoss{});
+    written_ = false;
+    if (lot == 6) {
+      submit(folder_, job::BeginLoad{job::Seen::in(record_)});
+      return submit(folder_, job::Commit{});
+    }
+    submit(folder_, job::CloseBlock{0, Block::restoring});
+    submit(folder_, job::OrderLoneRestore{record_.block});
+    submit(folder_, job::Rewound{record_.restore});
+  }
+
+ private:
+  std::size_t below(std::size_t bound) { return random_() % bound; }
+
+  void write_from_outside() {
+    if (record_.watched()) submit(folder_, job::ReopenBlock{record_.block});
+    written_ = written_ || !record_.held();
+  }
+
+  void start() {
+    Order order{.command = {below(2) == 0 ? "other" : "model"},
+                .program_digest = 1,
+                .surroundings = 1,
+                .ranks = 1,
+                .resume = true,
+                .accept_loss = below(4) == 0};
+    bug_(folder_.record, order);
+    const bool was_open = !record_.held();
+    begin_job(folder_, order, 1, written_);
+    if (!record_.begun) {
+      if (was_open) note_refusal("start refused", order);
+      return;
+    }
+    require(!was_open || !record_.rewinding, "a launcher undoes what the user has kept");
+    submit(folder_, job::BeginAttempt{record_.run, record_.attempt, record_.restore});
+    if (below(4) == 0) write_from_outside();
+    if (below(2) == 0) {
+      submit(folder_, job::HoldBlock{record_.attempt});
+      if (!record_.active()) return note_refusal("restore refused", order);
+      require(!would_undo_a_write(order), "a restore undoes a write");
+      submit(folder_, job::Commit{.attempt = record_.attempt});
+      submit(folder_, job::ConcludeRestore{record_.attempt});
+      seen_["taken over"] += was_open && !unfinished_.empty() ? 1 : 0;
+      written_ = false;
+      unfinished_ = order.command;
+    }
+    submit(folder_, job::EndRun{record_.run, below(4) == 0 ? 0 : 1});
+    if (record_.last_job.finished && !record_.held() && unfinished_ == order.command) unfinished_.clear();
+  }
+
+  [[nodiscard]] bool would_undo_a_write(const Order& order) const {
+    return written_ && !unfinished_.empty() && !order.accept_loss;
+  }
+
+  void note_refusal(const char* kind, const Order& order) {
+    require(would_undo_a_write(order), "a sound run is refused");
+    ++seen_[kind];
+  }
+
+  std::mt19937 random_;
+  const Bug& bug_;
+  std::map<std::string, int>& seen_;
+  Held folder_;
+  const JobRecord& record_ = folder_.record;
+  bool written_ = false;                 ///< By others, since the last checkpoint or restore.
+  std::vector<std::string> unfinished_;  ///< The command that has restored last, until it finishes.
+};
+
 /// The first broken promise, or nothing.
+template <class Kind = History>
 std::string search(const Bug& bug, std::map<std::string, int>& seen) {
   for (unsigned seed = 0; seed < 1500; ++seed) {
-    History history{seed, bug, seen};
+    Kind history{seed, bug, seen};
     for (int event = 0; event < 30; ++event) {
       try {
         history.advance();
@@ -233,6 +325,17 @@ TEST(GoingOn, AJobGoesOnFromItsOwnNewestStateOrIsRefused) {
   for (const char* way :
        {"anew", "folder", "copy", "over an ancestor", "over a dead end", "refused", "copied", "kept out"})
     EXPECT_GT(seen[way], 0) << way;
+}
+
+TEST(GoingOn, NoRunUndoesWhatWasWrittenAfterAJobWasGivenUp) {
+  std::map<std::string, int> seen;
+  EXPECT_EQ(search<Takeovers>([](JobRecord&, Order&) {}, seen), "");
+  for (const char* way : {"start refused", "restore refused", "taken over"}) EXPECT_GT(seen[way], 0) << way;
+
+  const Bug forgets = [](JobRecord& folder, Order&) {
+    if (!folder.restores && !folder.watched()) folder.stake = {};
+  };
+  EXPECT_TRUE(search<Takeovers>(forgets, seen).starts_with("a restore undoes"));
 }
 
 Bug in_copy(const std::function<void(JobRecord& copy, const JobRecord& folder)>& spoil) {

@@ -23,6 +23,9 @@ struct Truth {
   bool ordered = false;       ///< Its attempt is in the middle of a restore.
   bool restored = false;      ///< Its attempt has finished a restore.
   bool announced = false;     ///< Or has had leave to change the block without one.
+  bool owed = false;          ///< A job that has restored is unfinished, whether or not it was given up.
+  bool has_leave = false;     ///< The run was given --accept-loss.
+  bool saved = false;         ///< It has taken a checkpoint.
 };
 
 struct World {
@@ -62,6 +65,10 @@ std::vector<int> key_of(const World& world) {
           truth.ordered,
           truth.restored,
           truth.announced,
+          truth.owed,
+          (truth.has_leave || truth.saved) && !r.held() && (truth.owed || r.stake.guarded),
+          static_cast<bool>(r.stake),
+          r.stake.guarded && r.begun && r.state < State::finished,
           r.loading() ? raw(before_load) : -1};
 }
 
@@ -121,10 +128,11 @@ std::vector<Event> events_for(const World& world) {
   events.emplace_back(ReserveBlock{r.revision});
   if (r.attempts == 0 && r.filling == 0)
     events.emplace_back(BeginAttempt{r.run, r.attempt, r.restore, 0, {}, true});
-  if (const Truth& truth = world.truth;
-      r.contents == Contents::given_up && r.has_checkpoint && r.restores && !truth.foreign && !truth.result)
-    events.emplace_back(
-        BeginJob{.revision = r.revision, .start = Start::resume, .same_job = true, .takes_back = true});
+  if (r.stake && r.reserved() && !world.truth.foreign && !world.truth.result) {
+    for (const bool same : {false, true})
+      events.emplace_back(
+          BeginJob{.revision = r.revision, .start = Start::resume, .same_job = same, .untouched = true});
+  }
   events.emplace_back(FallBack{r.attempt, {1}});
   if (r.attempt != 0 && (world.truth.restored || !r.held()) && !r.rewinding)
     for (const bool stops : {false, r.stop == Stop::asked || r.move == Stop::asked})
@@ -161,6 +169,16 @@ World after(World world, const Event& event, const JobRecord& next) {
     EXPECT_FALSE(truth.result) << "a launcher undoes the result of a job that has finished";
     EXPECT_FALSE(truth.foreign) << "a launcher undoes other processes' acknowledged writes";
   }
+  if (begin != nullptr && begin->start != Start::erase && before.contents == Contents::given_up) {
+    EXPECT_FALSE(goes_back) << "a launcher undoes a half step that the user has kept";
+  }
+  const bool restores = is<HoldBlock>(event) && next.active();
+  if (restores && truth.owed && !truth.has_leave && !truth.saved) {
+    EXPECT_FALSE(truth.foreign) << "a restore undoes what others have written since a job was given up";
+  }
+  if (is<HoldBlock>(event) && !restores) {
+    EXPECT_FALSE(truth.has_leave || truth.saved || before.held()) << "a sound restore is refused";
+  }
   if (is<BeginAttempt>(event) && next.attempts == 1) {
     EXPECT_FALSE(truth.half_step) << "a run begins in the middle of a step";
   }
@@ -171,9 +189,15 @@ World after(World world, const Event& event, const JobRecord& next) {
     truth.half_step = truth.others_wrote = truth.foreign = truth.result = truth.stored = false;
   if (takes_it_as_it_is(event) && !next.loading()) truth.half_step = false;
   // The user, or the program, has then agreed to a restore.
-  if (is<HoldBlock>(event))
-    truth.others_wrote = truth.foreign = truth.result = truth.stored = truth.announced = false;
+  if (restores) truth.others_wrote = truth.foreign = truth.result = truth.stored = truth.announced = false;
   if (begin != nullptr) truth.stored = false;
+  if (begin != nullptr) truth.has_leave = begin->start == Start::accept_loss;
+  truth.saved = truth.saved || (next.checkpoint != before.checkpoint && next.active());
+  if (!next.begun || next.state >= State::finished) truth.has_leave = truth.saved = false;
+  truth.owed = next.has_checkpoint && (truth.owed || (truth.restored && next.filling == 0));
+  if (const auto* attempt = std::get_if<BeginAttempt>(&event); attempt != nullptr && attempt->opens_block)
+    truth.owed = false;
+  if (next.last_job.finished && !next.held()) truth.owed = false;
   if (is<OrderRestore, ConcludeRestore>(event)) {
     truth.ordered = is<OrderRestore>(event);
     truth.restored = !truth.ordered;
@@ -264,6 +288,7 @@ TEST_F(States, EachSaysWhatTheBlockHoldsAndLeadsOnToAFinishedJob) {
   for (std::size_t at = 0; at < worlds.size(); ++at) {
     const auto& [record, truth, before_load] = worlds[at];
     contents.insert(record.contents);
+    ASSERT_FALSE(record.watched() && truth.foreign) << "a write went unseen, after " << path_to(at);
     if (truth.half_step) {
       ASSERT_TRUE(record.half_done()) << "a dump would give half a step, after " << path_to(at);
     }

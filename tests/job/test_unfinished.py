@@ -4,7 +4,6 @@ import os
 import signal
 import sys
 
-from known_issue import known_issue
 from user import FDSM, Argument, Background, UserTest, attempt, cluster, python_on, run
 
 PREAMBLE = """
@@ -114,13 +113,33 @@ print("total %d" % words[0])
                         self.assert_done(self.dump("--restore"))
                     self.assert_done(self.job(HALF_A_STEP, "--resume"))
 
-    def test_resume_closes_its_block_before_the_ranks_start(self):
-        (self.folder / "input").touch()
-        self.assertEqual(self.job(NEEDS_INPUT)[0], 3)
+    def test_a_resume_that_fails_early_does_not_let_the_next_undo_a_write(self):
+        for option in "--resume", "--accept-loss":
+            with self.subTest(option=option):
+                (self.folder / "tried").unlink(missing_ok=True)
+                (self.folder / "input").touch()
+                self.assertEqual(self.job(NEEDS_INPUT, "--fresh")[0], 3)
+                self.assert_done(self.dump("--restore"))
+                (self.folder / "input").unlink()
+                self.assertEqual(self.job(NEEDS_INPUT, option)[0], 4)
+                self.assert_a_write_is_not_undone()
+                self.assert_refused(self.job(NEEDS_INPUT, "--resume"), "has been written since")
+                self.assertEqual(self.outsider(f"print(bytes(block.read({FAR}, 1)))"), (0, "b'x'\n"))
+
+    def test_a_program_that_restores_and_checkpoints_outside_a_job_takes_its_place(self):
+        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
+        self.assert_done(self.outsider("block.restore(); block.checkpoint(2); block.fetch_add(0, 1)"))
+        self.assert_done(self.job(HALF_A_STEP, "--resume"))
+
+    def test_a_runs_own_writes_before_its_restore_do_not_count(self):
+        code = "words[1] = 7; block.sync()\n" + NEEDS_INPUT
+        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
         self.assert_done(self.dump("--restore"))
-        (self.folder / "input").unlink()
-        self.assertEqual(self.job(NEEDS_INPUT, "--resume")[0], 4)
-        self.assert_refused(self.outsider(f"block.write({FAR}, b'x')"), "Resume it")
+        self.assertEqual(self.job(code, "--resume")[0], 4)
+        for verb in "down", "up":
+            run(FDSM, "cluster", verb, "--dir", self.dir)
+        (self.folder / "input").touch()
+        self.assert_done(self.job(code, "--resume"))
 
     def test_another_commands_early_failure_does_not_let_resume_undo_a_write(self):
         self.assertEqual(self.job(HALF_A_STEP)[0], 3)
@@ -129,39 +148,62 @@ print("total %d" % words[0])
         self.assert_a_write_is_not_undone()
         self.assert_refused(self.job(NEEDS_INPUT, "--resume"), "has been written since")
 
-    def test_nor_should_one_that_came_before_the_job_was_given_up(self):
+    def test_nor_does_one_that_came_before_the_job_was_given_up(self):
         self.assertEqual(self.job(HALF_A_STEP)[0], 3)
         self.assertEqual(self.job(NEEDS_INPUT, "--resume")[0], 4)
         self.assert_done(self.dump("--restore"))
         self.assert_done(self.outsider(f"block.fetch_add({FAR}, 1)"))
-        self.job(HALF_A_STEP, "--resume")
-        found = self.outsider(f"print(block.read({FAR}, 1)[0])")
-        self.assert_done(found)
-        with known_issue("resume-misses-write"):
-            self.assertEqual(int(found[1]), 1)
+        self.assert_no_restore_undoes_it()
+        task = "env", "SLURM_JOB_ID=7", "SLURM_STEP_ID=0", "SLURM_PROCID=0", "SLURM_STEP_NUM_TASKS=1"
+        join = FDSM, "join", *self.command("block.restore()", "--resume")[4:]
+        self.assert_refused(attempt(*task, f"XDG_CONFIG_HOME={self.folder}", *join), "has been written since")
 
-    def test_a_half_step_that_was_kept_should_stay_until_the_program_restores(self):
-        code = "if os.path.exists('tried'): sys.exit(10 + int(words[0]))" + HALF_A_STEP
+    def test_nor_does_a_load_or_a_run_that_finishes_without_restoring(self):
+        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
+        self.assert_done(self.dump("--restore"))
+        self.assertEqual(self.job(NEEDS_INPUT, "--resume")[0], 4)
+        (self.folder / "in").write_bytes(bytes(4096))
+        run(FDSM, "load", "--dir", self.dir, "--format", "raw", "--step", 1, self.folder / "in")
+        self.assert_done(self.outsider(f"block.fetch_add({FAR}, 1)"))
+        self.assert_no_restore_undoes_it()
+        self.assert_done(self.job("print(words[0])", "--resume"))
+        self.assert_no_restore_undoes_it()
+
+    def assert_no_restore_undoes_it(self):
+        for code in HALF_A_STEP, "block.restore()":
+            self.assert_refused(self.job(code, "--resume"), "has been written since")
+        self.assertEqual(self.outsider(f"print(block.read({FAR}, 1)[0])"), (0, "1\n"))
+
+    def test_a_half_step_that_was_kept_stays_until_the_program_restores(self):
+        code = "if os.path.exists('tried'): block.checkpoint(2); sys.exit(10 + int(words[0]))" + HALF_A_STEP
         self.assertEqual(self.job(code)[0], 3)
         self.assert_done(self.dump("--accept-loss"))
         status, output = self.job(code, "--resume")
-        self.assertIn(status, (11, 12), output)
-        with known_issue("resume-drops-kept-step"):
-            self.assertEqual(status, 12)
+        self.assertEqual(status, 12, output)
 
-    def test_nor_does_its_restore_undo_one_that_came_after_its_start(self):
-        self.assertEqual(self.job(HALF_A_STEP)[0], 3)
-        self.assert_done(self.dump("--restore"))
-        code = "print('ready', flush=True)\nwhile not os.path.exists('go'): time.sleep(0.02)\nblock.restore()"
-        with Background(*self.command(code, "--resume"), cwd=self.folder) as job:
-            job.await_line("ready")
-            written = self.outsider(f"block.fetch_add({FAR}, 1)")[0] == 0
-            (self.folder / "go").touch()
-            job.finish()
-        found = self.outsider(f"print(block.read({FAR}, 1)[0])")
-        self.assert_done(found)
-        with known_issue("takeover-undoes-write"):
-            self.assertEqual(int(found[1]), written)
+    def test_a_write_after_the_start_ends_only_a_run_that_restores(self):
+        waits = f"words[{FAR // 8} + 1] = 1\nprint('ready', flush=True)\n"
+        waits += "while not os.path.exists('go'): time.sleep(0.02)\n"
+        store = f"block.map()[{FAR}] = 1; block.sync()"
+        # On the rank's node the page is writable already.
+        add = f"block.fetch_add({FAR}, 1)"
+        for node, write, then in (4, add, "restore"), (0, store, "restore"), (0, store, "sync"):
+            with self.subTest(write=write, then=then):
+                for name in "tried", "go":
+                    (self.folder / name).unlink(missing_ok=True)
+                self.assertEqual(self.job(HALF_A_STEP, "--fresh")[0], 3)
+                self.assert_done(self.dump("--restore"))
+                with Background(*self.command(f"{waits}block.{then}()", "--resume"), cwd=self.folder) as job:
+                    job.await_line("ready")
+                    with python_on(self.dir, node, write) as outsider:
+                        self.assert_done(outsider.finish())
+                    (self.folder / "go").touch()
+                    result = job.finish()
+                self.assertEqual(self.outsider(f"print(block.read({FAR}, 1)[0])"), (0, "1\n"))
+                if then == "restore":
+                    self.assert_refused(result, "has been written since")
+                else:
+                    self.assert_done(result)
 
     def test_a_finished_jobs_last_steps_are_no_later_writes_when_its_extension_fails_early(self):
         for name in "input", "tried":
