@@ -148,17 +148,25 @@ Result<> check_none_is_hidden(const JobRecord& record, const Order& order) {
               ", and these hosts have no work to go on with. To start over, give another --archive");
 }
 
+/// An earlier start's --fresh has erased what it was given for, here or elsewhere.
+Result<> check_fresh_is_unspent(const JobRecord& record, const Order& order) {
+  if (!erases(record, order) || record.erasures.batch_job == order.batch_job.id || has_had_no_job(record))
+    return {};
+  if (order.batch_job.has_run_here && holds_work(record)) {
+    return fail(
+        "another submission or run has used this folder since this batch job's last start, and --fresh would "
+        "erase "
+        "its work. Submit this one anew, with a --dir of its own");
+  }
+  return order.missing_work.empty() ? Result<>{} : fail(order.missing_work);
+}
+
 }  // namespace
 
 Choice choose_start(const JobRecord& record, const Order& order, Look look) {
   const ArchiveFindings& found = order.archived;
   if (!found.rival.empty()) return fail(found.rival);
-  if (erases(record, order) && order.batch_job.has_run_here &&
-      record.erasures.batch_job != order.batch_job.id && holds_work(record)) {
-    return fail(
-        "another submission has used this folder since this batch job's last start, and --fresh would erase "
-        "its work. Submit this one anew, with a --dir of its own");
-  }
+  FDSM_TRY(check_fresh_is_unspent(record, order));
   if (found.newest) return choose_beside(*found.newest, record, order, look);
   FDSM_TRY(check_none_is_hidden(record, order));
   // Until then a host objects instead. Were it to leave, hosts that know less would start without it.

@@ -101,6 +101,7 @@ bool follows_erasure(const JobRecord& record, const Order& order) {
 void note_erasures(job::BeginJob& event, const JobRecord& record, const Order& order, bool repeats) {
   job::Erasures& erasures = event.erasures = record.erasures;
   event.erased_for = record.erased_for;
+  const bool carries_on = record.last_job.finished || !same_command(record.last_job, order);
   if (record.fresh) {
     const bool another = follows_erasure(record, order);
     // A script that was requeued may give its one --fresh again, but that did not begin the earlier run.
@@ -110,12 +111,11 @@ void note_erasures(job::BeginJob& event, const JobRecord& record, const Order& o
     erasures = {.batch_job = order.batch_job.id, .count = another ? erasures.count + 1 : 1};
     event.erased_for = erasure_mark(order) | (twice ? erased_twice : 0);
   } else if (!in_same_batch_job(record, order) &&
-             (order.batch_job.id != 0 || !asks_to_continue(record, order))) {
+             (order.batch_job.id != 0 || carries_on || !asks_to_continue(record, order))) {
     // A batch job's first run counts among its runs, though it erases nothing.
     erasures = {.batch_job = order.batch_job.id};
     event.erased_for = erasure_mark(order);
-  } else if (in_same_batch_job(record, order) &&
-             (record.last_job.finished || !same_command(record.last_job, order))) {
+  } else if (in_same_batch_job(record, order) && carries_on) {
     // So does one that carries on from another.
     event.erased_for |= erased_twice;
   }
@@ -165,11 +165,14 @@ bool asks_to_continue(const JobRecord& record, const Order& order) {
 }
 
 bool erases(const JobRecord& record, const Order& order) {
-  // A script that makes several runs erases each once it has finished. One that makes a single run does not.
-  const bool only_run =
-      record.erasures.count == 1 && same_command(record.last_job, order) && same_surroundings(record, order);
-  const bool spent = first_since_requeue(record, order) && record.restores && record.has_checkpoint &&
-                     record.filling == 0 && (!record.last_job.finished || only_run);
+  // A script that makes several runs erases each once it has finished. The line that has made its only
+  // erasure does not, whatever later lines have built on that.
+  const bool own_line = same_command(record.last_job, order) && same_surroundings(record, order);
+  const bool built_on = !own_line && record.erased_for == (erasure_mark(order) | erased_twice);
+  const bool only_erasure = record.erasures.count == 1 && (built_on || (own_line && record.restores));
+  const bool goes_on = (record.restores || record.held()) && !record.last_job.finished;
+  const bool spent = first_since_requeue(record, order) && record.has_checkpoint && record.filling == 0 &&
+                     (goes_on || only_erasure);
   return order.fresh && !spent && !is_own_job(record, order);
 }
 

@@ -20,7 +20,7 @@ struct BatchJob {
   /// An earlier start gave this command for several jobs in this folder, which may have been removed between
   /// them.
   bool made_series = false;
-  bool has_run_here = false;  ///< An earlier start has run this command on this cluster.
+  bool has_run_here = false;  ///< An earlier start has run this command in this folder.
 };
 
 /// It is the same on every host.

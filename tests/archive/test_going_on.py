@@ -581,6 +581,29 @@ class Notes(OnHosts):
         self.assert_turned_away("another submission", "first", 1, "--fresh", SLURM_JOB_ID=7, **requeued)
         self.assert_adds(8, "first", 1, "--fresh", SLURM_JOB_ID=8, **requeued)
 
+    def test_nor_that_in_a_folder_that_was_made_anew_or_carried_on_by_hand(self):
+        for job, folder in (7, "anew"), (8, "by-hand"):
+            slurm = {"archive": False, "SLURM_JOB_ID": job}
+            self.assert_adds(1, folder, 1, "--fresh", **slurm)
+            if folder == "anew":
+                shutil.rmtree(folder)
+            self.assert_adds(2, folder, 2, "--resume", archive=False, name="b", STATUS=0)
+            self.assert_turned_away("has used this", folder, 1, "--fresh", **slurm, SLURM_RESTART_COUNT=1)
+
+    def test_nor_what_a_later_line_of_its_script_has_built_on_its_own(self):
+        slurm = {"archive": False, "SLURM_JOB_ID": 7, "STATUS": 0}
+        self.assert_adds(1, "run", 1, "--fresh", **slurm)
+        self.assert_adds(2, "run", 2, "--resume", name="b", **slurm)
+        self.assert_turned_away("erases nothing", "run", 1, "--fresh", **slurm, SLURM_RESTART_COUNT=1)
+
+    def test_nor_does_it_start_over_on_hosts_that_have_an_earlier_experiments_folder(self):
+        for hosts, job, name in ([0, 1], 6, "b"), ([2, 3], 7, "a"):
+            output = self.output_on(hosts, 1, "--fresh", slots=3, archive=False, name=name, SLURM_JOB_ID=job)
+            self.assertIn("total 1", output)
+        self.list_only([0, 1], 3)
+        requeued = self.on([0, 1], 2, "--fresh", archive=False, SLURM_JOB_ID=7, SLURM_RESTART_COUNT=1)
+        self.assert_one_is_turned_away("none of its work", requeued)
+
     def test_nor_should_a_sweep_that_was_first_requeued_between_its_runs(self):
         slurm = {"archive": False, "SLURM_JOB_ID": 7}
         self.assert_adds(1, "run", 1, "--continue", **slurm, STATUS=0)

@@ -153,7 +153,8 @@ void Whereabouts::tell(const Site& site, Order& order) const {
   const Series series = Series::from(series_note(site));
   if (order.batch_job.requeues == 0 || series.requeues == order.batch_job.requeues) return;
   order.batch_job.made_series = series.several;
-  order.batch_job.has_run_here = series.cluster == site.config.id;
+  order.batch_job.has_run_here =
+      series.cluster == site.config.id || (series.cluster != 0 && order.later_run.empty());
 }
 
 std::string Whereabouts::later_run(const Site& site, std::uint64_t command) const {
