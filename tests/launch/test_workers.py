@@ -1,10 +1,13 @@
 """A worker that has changed the block has ended well only if it says so, or its rank has ended it."""
 
+import os
+import signal
 import sys
 
+from jobs import await_death, rank_pid
 from known_issue import known_issue
 from test_wrappers import LINGERS, MODEL, OPENS, PIPE, Wrapped
-from user import BUILD, attempt
+from user import BUILD, Background, attempt
 
 POOL = """
 import fdsm, multiprocessing, sys
@@ -59,6 +62,20 @@ class Workers(Wrapped):
             never_restores = f"{OPENS}; import os\nif os.fork() == 0: cells[0] = 1; {end}\nos.wait()"
             self.assert_fails(status, "of rank 0", *self.command(1, "--fresh"), sys.executable, "-c",
                               never_restores)
+
+    def test_also_if_the_launcher_finds_a_bystander_dead_before_its_rank(self):
+        os.mkfifo(self.folder / "fail"), os.mkfifo(self.folder / "end")
+        strike = "print('ready', flush=True); open('fail').read(); in_worker(lambda: os._exit(3))"
+        program = self.program('"$@"; test $FDSM_RANK = 0 || cat end; kill -9 $$', strike)
+        with Background(*self.command(2), *program, cwd=self.folder) as job:
+            job.await_line("ready")
+            ranks = [rank_pid(self.dir, rank) for rank in (0, 1)]
+            job.process.send_signal(signal.SIGSTOP)
+            for word, rank in zip(("fail", "end"), ranks):
+                (self.folder / word).write_text("")
+                await_death(rank)
+            job.process.send_signal(signal.SIGCONT)
+            self.assert_ends(job.finish(), 3, "with status 3")
 
     def test_one_that_is_killed_between_two_programs_or_after_the_last_counts(self):
         helper = f"{OPENS}; cells[0, 2] = 1; open('go', 'w').close(); open('on').read(); import os; "
