@@ -8,6 +8,7 @@
 #include "client/open_call.h"
 #include "client/output/flushing.h"
 #include "client/output/listed_undo.h"
+#include "client/output/lone_checkpoint.h"
 #include "client/output/writer_guard.h"
 #include "job/participant.h"
 #include "job/refused_inputs.h"
@@ -35,6 +36,7 @@ int by_itself(Attachment& self, Body body) {
   job::Participant alone{*self.link};
   if (place.given_up != before.of_process) alone.begin_anew();
   const int code = body(alone);
+  if (code == FDSM_OK) lone_checkpoint::note(*self.link);
   // What other handles have given up has been made good, so their next call is a new one.
   if (code == FDSM_OK) Caller::note_change();
   const bool goes_on = code == FDSM_UNKNOWN || (code == FDSM_UNAVAILABLE && !alone.begins_anew());

@@ -368,6 +368,21 @@ class TornWrites(ModelTest):
             alone = "env", "LD_PRELOAD=./shim.so", f"FDSM_SOCKET={socket_of(self.folder / 'alone')}"
             run("sh", "-c", '"$@"; test $? = 137 && "$@"', "sh", *alone, *python(code), cwd=self.folder)
 
+    def test_outside_a_job_a_file_goes_back_to_its_writers_checkpoint_unless_another_has_come(self):
+        model = python("""
+            import h5py, subprocess
+            step = block.restore(); file = h5py.File("out/x", "a")
+            print(file.require_dataset("x", 99999, int, data=[1] * 99999)[0], flush=True)
+            block.checkpoint(step + 1); file["x"][:] = [step + 2] * 99999
+            if step == 1:
+                subprocess.run([sys.executable, "-c", "import fdsm; fdsm.attach().checkpoint(9)"], check=True)
+            os._exit(1)
+            """)
+        with cluster(self.folder / "c", 5):
+            alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}", *model
+            seen = run("sh", "-c", '"$@"; "$@"; ! "$@"', "sh", *alone, cwd=self.folder)
+        self.assertEqual([line for line in seen.splitlines() if line.isdigit()], ["1", "1", "3"], seen)
+
     def test_a_flush_syncs_no_folder(self):
         output = self.model("""
             import h5py

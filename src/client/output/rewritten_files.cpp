@@ -7,6 +7,7 @@
 #include "client/interpose/interposed.h"
 #include "client/output/file_bytes.h"
 #include "client/output/library_files.h"
+#include "client/output/lone_checkpoint.h"
 #include "client/output/shared_hdf5_files.h"
 #include "client/output/undo_file.h"
 #include "client/output/writer_guard.h"
@@ -48,6 +49,7 @@ struct OpenFile {
   int sync_failure = 0;  ///< The kernel reports it only once.
   std::optional<UndoFile> undo;
   ListedUndo listed;
+  std::uint64_t follows = 0;  ///< The undo file's lone_checkpoint.
 
   /// Makes an undo file if it needs one.
   [[nodiscard]] Result<> before_change() {
@@ -66,8 +68,9 @@ struct OpenFile {
     }
     if (undo) return {};
     if (!hold && format == Format::hdf5) hold = listed.hold(mark.fd());
-    if (!hold && (rearrangement == nullptr || is_overwritten)) return {};
-    auto begun = UndoFile::begin(mark.fd(), !is_new);
+    follows = format == Format::hdf5 && !hold ? lone_checkpoint::own() : 0;
+    if (!hold && follows == 0 && (rearrangement == nullptr || is_overwritten)) return {};
+    auto begun = UndoFile::begin(mark.fd(), !is_new, follows);
     if (!begun) {
       const int cause = begun.error().code;
       has_no_room_beside = cause == EACCES || cause == EPERM || cause == EROFS || cause == ENAMETOOLONG;
@@ -348,7 +351,8 @@ Rearrangement::~Rearrangement() {
   // A failure comes again at the next checkpoint.
   std::ignore = for_each_own([&](OpenFile& file) {
     // A checkpoint of this process may be past its flush, while another rank waits for this thread's.
-    const bool may_last = file.listed.has_begun() && !ListedUndo::is_in_own_checkpoint();
+    const bool may_last =
+        file.follows != 0 || (file.listed.has_begun() && !ListedUndo::is_in_own_checkpoint());
     const bool ends = file.undo && holds.contains(file.mark.fd()) && !may_last && !file.is_torn;
     return ends ? file.settle(false) : Result<>{};
   });

@@ -10,6 +10,7 @@
 #include "client/connection/process.h"
 #include "client/output/file_bytes.h"
 #include "client/output/library_files.h"
+#include "client/output/lone_checkpoint.h"
 #include "job/participant.h"
 #include "system/files.h"
 
@@ -54,7 +55,7 @@ Result<> UndoFile::make(int flags) {
 
 void UndoFile::start_from(std::uint64_t length) {
   is_empty_ = false;
-  head_ = {};
+  head_.witnesses = {};
   const job::Ticket ticket = job::Ticket::from_environment().value_or(job::Ticket{});
   head_.cluster = ticket.cluster;
   head_.lineage = lineage;
@@ -77,8 +78,9 @@ Result<> UndoFile::empty() {
   return {};
 }
 
-Result<UndoFile> UndoFile::begin(int descriptor, bool durable) {
+Result<UndoFile> UndoFile::begin(int descriptor, bool durable, std::uint64_t lone_checkpoint) {
   UndoFile undo{descriptor};
+  undo.head_.lone_checkpoint = lone_checkpoint;
   undo.durable_ = durable;
   ::unlink(undo.path_.c_str());
   FDSM_TRY(undo.make(O_EXCL));
@@ -268,11 +270,15 @@ Result<> UndoFile::recover(int descriptor) {
   if (head && head->format == Head{}.format && (length_of(descriptor) != 0 || head->length_after == 0)) {
     const auto pieces = undo.read_pieces();
     FDSM_TRY(pieces);
-    if (!undo.is_as_left(*pieces)) {
+    const bool is_outdated = head->lone_checkpoint != 0 && !lone_checkpoint::is_last(head->lone_checkpoint);
+    if (is_outdated || !undo.is_as_left(*pieces)) {
       const std::string unused = undo.path_.string() + "-unused";
       if (pieces->empty()) return ::unlink(undo.path_.c_str()), Result<>{};
-      say(target.native(), " has changed since its writer was killed, so its last writes are not undone. ",
-          "If it is the same file, and damaged, copy " + unused + " to " + undo.path_.string());
+      say(target.native(),
+          is_outdated ? " may belong to a later checkpoint than its killed writer's"
+                      : " has changed since its writer was killed",
+          ", so its last writes are not undone. If it is the same file, and damaged, copy " + unused +
+              " to " + undo.path_.string());
       return ::rename(undo.path_.c_str(), unused.c_str()) == 0 ? Result<>{}
                                                                : fail_errno("cannot write " + unused);
     }

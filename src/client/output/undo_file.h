@@ -17,7 +17,7 @@ namespace fdsm {
 class UndoFile {
  public:
   /// Unless it is `durable`, it bears only the loss of its process, and not that of the host.
-  [[nodiscard]] static Result<UndoFile> begin(int descriptor, bool durable);
+  [[nodiscard]] static Result<UndoFile> begin(int descriptor, bool durable, std::uint64_t lone_checkpoint);
   /// One that several processes fill. It takes only save_in_turn().
   [[nodiscard]] static Result<UndoFile> join(int descriptor);
   [[nodiscard]] static std::filesystem::path path_for(int descriptor);
@@ -58,7 +58,8 @@ class UndoFile {
     std::uint64_t cluster = 0;  ///< These three are zero outside a job.
     std::uint64_t attempt = 0;
     std::uint64_t lineage = 0;
-    std::uint64_t length = 0;  ///< To go back to.
+    std::uint64_t lone_checkpoint = 0;  ///< Or zero, if it needs none.
+    std::uint64_t length = 0;           ///< To go back to.
     // These tell the file from one that somebody else has changed or replaced since.
     std::uint64_t length_before = 0;
     std::uint64_t length_after = 0;
