@@ -177,6 +177,32 @@ class Buffers(ModelTest):
             log.write("line"), block.checkpoint(1)
             """), "--fresh", status=1))
 
+    def test_a_checkpoint_within_a_frame_of_zstd_or_lz4_is_refused(self):
+        self.job(python("""
+            import contextlib, subprocess
+            block.restore()
+            for tool in "zstd", "zstd --no-check", "lz4 -B4 -BX --content-size", "lz4 --no-frame-crc":
+                block.keep_file(tool); log = open(tool, "ab")
+                for text in b"a line", os.urandom(200000) + bytes(300000):
+                    open("text", "wb").write(text)
+                    frame = subprocess.check_output([*tool.split(), "-c", "text"])
+                    log.write(frame[:-1])
+                    with contextlib.suppress(fdsm.Invalid):
+                        block.checkpoint(1), sys.exit("it was not refused")
+                    log.write(frame[-1:]), block.checkpoint(1)
+            """))
+
+    def test_rows_that_pytables_holds_are_flushed(self):
+        self.job(python("""
+            import tables
+            step = block.restore(); file = tables.open_file("out", "a")
+            table = file.root.steps if step else file.create_table("/", "steps", {"x": tables.Int64Col()})
+            table.truncate(step)
+            count_to_six(step, lambda x: (table.row.__setitem__("x", int(x)), table.row.append()))
+            file.flush()
+            assert list(table.col("x")) == [1, 2, 3, 4, 5, 6]
+            """))
+
     def test_a_static_fortran_runtime_is_flushed(self):
         self.job(self.build("model.f90", FORTRAN_LOG, "-static-libgfortran"))
         self.assertEqual(self.text().split(), list("123456"))

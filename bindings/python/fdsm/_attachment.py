@@ -5,6 +5,7 @@ from __future__ import annotations
 import ctypes
 import gc
 import os
+import sys
 from collections.abc import Callable
 from ctypes import c_void_p
 from dataclasses import dataclass
@@ -15,12 +16,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._arguments import text
-from ._callbacks import Callbacks
+from ._callbacks import Callbacks, raising_theirs
 from ._errors import check
 from ._interrupts import call_interruptibly
 from ._kept_files import KeptFiles
 from ._library import c
 from ._protected import Protected
+from ._tables import flush_tables
 
 
 class Attachment:
@@ -34,6 +36,7 @@ class Attachment:
         self.protected = Protected()
         self.kept_files = KeptFiles()
         self.flush_kept_files = self.callbacks.for_c(self.kept_files.flush)
+        self._flushes_tables = False
 
     def __del__(self, getpid: Callable[[], int] = os.getpid, library: ctypes.CDLL = c) -> None:
         # The defaults outlive this module at exit. A forked child does not own its parent's attachment.
@@ -49,6 +52,13 @@ class Attachment:
 
     def call(self, function: Callable[..., int], *arguments: object) -> None:
         check(call_interruptibly(function, self.handle, arguments))
+
+    def checkpoint(self, function: Callable[..., int], step: int) -> None:
+        if not self._flushes_tables and "tables.file" in sys.modules:
+            self.callbacks.add(flush_tables)
+            self._flushes_tables = True
+        with raising_theirs():
+            self.call(function, step)
 
     @property
     def base(self) -> int:

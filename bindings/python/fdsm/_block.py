@@ -321,8 +321,7 @@ class Block:
 
     def step(self, step: int) -> None:
         """The job could go on from here. No barrier, but starts a checkpoint at the steps that fdsm picks."""
-        with raising_theirs():
-            self._open.call(c.fdsm_step, unsigned("a step", step))
+        self._open.checkpoint(c.fdsm_step, unsigned("a step", step))
 
     def checkpoint_due(self, step: int) -> bool:
         """Whether step() would take a checkpoint. The same in every rank."""
@@ -332,13 +331,11 @@ class Block:
 
     def checkpoint(self, step: int) -> None:
         """A barrier that saves all stores and keeps the block as it stands."""
-        with raising_theirs():
-            self._open.call(c.fdsm_checkpoint, unsigned("a step", step))
+        self._open.checkpoint(c.fdsm_checkpoint, unsigned("a step", step))
 
     def checkpoint_start(self, step: int) -> None:
         """The same, but returns before that is saved. Until then, a failure goes back to the one before."""
-        with raising_theirs():
-            self._open.call(c.fdsm_checkpoint_start, unsigned("a step", step))
+        self._open.checkpoint(c.fdsm_checkpoint_start, unsigned("a step", step))
 
     def checkpoint_wait(self) -> None:
         """Returns once the last checkpoint that was started is saved. Any rank may call it alone."""

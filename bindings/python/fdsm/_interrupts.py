@@ -16,6 +16,8 @@ from ._library import c
 
 _REPEAT_SECONDS = 0.02
 
+WATCHER = "fdsm-ctrl-c"
+
 
 class _Watcher:
     def __init__(self) -> None:
@@ -28,7 +30,7 @@ class _Watcher:
         self._mutex = threading.RLock()
         self._waiting: Optional[list[int]] = None  # The main thread's handle, in a new list for each call.
         self._outer_wakeup = -1  # An event loop's descriptor, which must still hear of every signal.
-        threading.Thread(target=self._watch, name="fdsm-ctrl-c", daemon=True).start()
+        threading.Thread(target=self._watch, name=WATCHER, daemon=True).start()
 
     def call(self, function: Callable[..., int], handle: int, arguments: tuple[object, ...]) -> int:
         with self._mutex:

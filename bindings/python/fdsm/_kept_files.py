@@ -18,6 +18,7 @@ from ._errors import Invalid
 
 _Inode = tuple[int, int]
 _WITHOUT_FLUSH = {"bz2": "BZ2File", "lzma": "LZMAFile"}
+_ZSTD = dict.fromkeys(("compression.zstd", "backports.zstd", "pyzstd"), "ZstdFile")
 _XZ = b"\xfd7zXZ"
 _is_stream = partial(type.__subclasscheck__, io.IOBase.__mro__[1])
 
@@ -55,7 +56,7 @@ def _tracked(is_wanted: Callable[[type], bool]) -> Iterator[Any]:
 
 def _file_objects(things: list[Any]) -> Iterator[io.IOBase]:
     """Asking any other kind of stream for its descriptor may have effects."""
-    compressors = _classes(gzip="GzipFile", **_WITHOUT_FLUSH)
+    compressors = _classes(gzip="GzipFile", **_WITHOUT_FLUSH, **_ZSTD)
     kinds = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, *compressors
     return (thing for thing in things if _is_stream(type(thing)) and issubclass(type(thing), kinds))
 
@@ -94,6 +95,10 @@ def _begin_stream(file: Any, path: bytes) -> None:
     file._fp.write(old.flush())
 
 
+def _end_frame(file: Any) -> None:
+    file.flush(file.FLUSH_FRAME)
+
+
 class KeptFiles:
     def __init__(self) -> None:
         self.paths: set[bytes] = set()
@@ -122,3 +127,5 @@ class KeptFiles:
                     _begin_stream(stream, paths[stream.fileno()])
                 self._stream_starts[stream] = stream.tell()
             stream.flush()
+            if isinstance(stream, _classes(**_ZSTD)):
+                _end_frame(stream)

@@ -9,6 +9,7 @@
 #include "client/output/file_note.h"
 #include "client/output/file_records.h"
 #include "client/output/flushing.h"
+#include "client/output/frames.h"
 #include "client/output/gzip_member.h"
 #include "client/output/relays.h"
 #include "client/output/rotations.h"
@@ -308,11 +309,25 @@ Result<> KeptFile::check_no_relay(std::uint64_t length) {
   return {};
 }
 
+Result<> KeptFile::check_frames(const AppendedFile& file) {
+  std::uint64_t from = file.has_grown_from(whole_frames_).value_or(false) ? whole_frames_.length : 0;
+  const Result<bool> is_open = ends_within_frame(file, from);
+  FDSM_TRY(is_open);
+  if (*is_open) {
+    return fail(path_.string() +
+                " ends within a compressed frame, where no restart could go on; close it, or have "
+                "fdsm_before_checkpoint end the frame");
+  }
+  if (from == file.end().length) whole_frames_ = file.end();
+  return {};
+}
+
 Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t step) {
   const auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
   ARRAYS_TRY(file);
   ARRAYS_TRY(or_refusal(check_no_relay(file->end().length)));
   ARRAYS_TRY(or_refusal(kept_->sync(*file)));
+  ARRAYS_TRY(or_refusal(check_frames(*file)));
   if (file->end().inode != named_inode_ && !sync_name(path_))
     return or_refusal<void>(fail_errno("cannot sync the folder of " + path_.string()));
   named_inode_ = file->end().inode;

@@ -40,6 +40,7 @@ class KeptFile {
   /// What a compressor of this process has written, and will not write again.
   [[nodiscard]] Result<std::string> own_gzip_header(const AppendedFile& file) const;
   [[nodiscard]] Result<> check_no_relay(std::uint64_t length);
+  [[nodiscard]] Result<> check_frames(const AppendedFile& file);
   [[nodiscard]] Result<> claim(const Attachment& self, std::uint64_t work);
 
   KeptPath* kept_;
@@ -50,6 +51,7 @@ class KeptFile {
   std::uint64_t file_id_ = 0;
   /// How long it was when relays were first looked for. They are once more when it has grown.
   std::optional<std::uint64_t> length_at_look_;
+  FileEnd whole_frames_;  ///< As far as they have been read.
   bool is_claimed_ = false;
   std::uint64_t named_inode_ = 0;  ///< The one whose name has been synced.
 };

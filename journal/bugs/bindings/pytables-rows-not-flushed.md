@@ -1,0 +1,13 @@
+# Checkpoints missed the rows in PyTables' buffer
+
+**Found by** an independent tester of the clients. The release has it too.
+
+**How it showed.** After a clean stop, the rows from `row.append()` were missing, with status 0.
+
+**Cause.** They had not reached HDF5, which is what a checkpoint flushed.
+
+**Fix.** Once PyTables is imported, the binding's checkpoints flush the tables that have such rows. As for any buffer with no lock, they are refused if another thread or the parent may be using it.
+
+**Test.** `output.buffers`, `test_rows_that_pytables_holds_*`.
+
+**Cost.** One look at each open node for each checkpoint.
