@@ -4,6 +4,7 @@
 #include "job/presence.h"
 #include "launch/clean_stop.h"
 #include "launch/cluster/site.h"
+#include "launch/slurm/slurm.h"
 
 namespace fdsm::cli {
 namespace {
@@ -23,13 +24,13 @@ Result<bool> ask_to_stop(Connection& connection, Timeout timeout) {
   const auto found = in_words(job::current_job(connection, timeout));
   FDSM_TRY(found);
   if (!found->active()) return false;
-  const job::AskToStop stop{found->run, std::string{launch::stop_was_given}};
+  const job::AskToStop stop = launch::stop_by_command(*found, launch::slurm::job_of_script());
   // The job may be gone, with its nodes, as soon as the record has changed.
   bool heard = false;
   const auto asked = job::submit(connection, *found, stop, timeout, [&] { heard = true; });
   if (!asked && !heard)
     return fail(fmt::format("the job may not have heard, so give the command again: {}", last_error()));
-  if (asked && (asked->record.run != found->run || asked->record.stopper != job::Stopper::user)) return false;
+  if (asked && (asked->record.run != found->run || asked->record.stopper < stop.by)) return false;
   // So that no rank passes a step once this command has returned.
   (void)connection.call(call::Spread{}, job::lock_patience(connection));
   return true;

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "config/units.h"
+#include "launch/slurm/slurm.h"
 #include "launch/slurm/slurm_control.h"
 #include "launch/story.h"
 #include "system/clock.h"
@@ -50,9 +51,15 @@ job::AskToStop stop_on_signal(const job::JobRecord& record, const StopOptions& o
   return {record.run, fmt::format("SIG{} has come", ::sigabbrev_np(options.signal)), job::Stopper::signal};
 }
 
+job::AskToStop stop_by_command(const job::JobRecord& record, std::uint32_t job_of_script) {
+  const bool own = job_of_script != 0 && job_of_script == record.erasures.batch_job;
+  return {record.run, std::string{stop_was_given}, own ? job::Stopper::script : job::Stopper::user};
+}
+
 Result<bool> ask_to_stop_by_note(const std::filesystem::path& folder, Duration patience) {
   const std::filesystem::path note = stop_note(folder);
-  FDSM_TRY(write_private_file(note, fmt::format("{:x}\n", std::random_device{}())));
+  FDSM_TRY(
+      write_private_file(note, fmt::format("{} {:x}\n", slurm::job_of_script(), std::random_device{}())));
   for (const Time due = boot_time() + patience; boot_time() < due && read_file(note);)
     std::this_thread::sleep_for(stop_look_interval);
   return ::unlink(note.c_str()) != 0;
@@ -66,10 +73,13 @@ StopWatch::StopWatch(const StopOptions& options, const std::filesystem::path& fo
 std::optional<job::AskToStop> StopWatch::request(const job::JobRecord& record, bool signalled, bool leads) {
   using job::Stopper;
   job::AskToStop stop{record.run, "", Stopper::nobody};
-  if (leads && read_file(note_).value_or(stale_note_) != stale_note_) {
-    stop = {record.run, std::string{stop_was_given}, Stopper::user};
+  if (const std::string note = leads ? read_file(note_).value_or(stale_note_) : stale_note_;
+      note != stale_note_) {
+    std::uint32_t job_of_script = 0;
+    std::from_chars(note.data(), note.data() + note.size(), job_of_script);
+    stop = stop_by_command(record, job_of_script);
     // That tells its writer that the job has heard.
-    if (record.stopper == Stopper::user) ::unlink(note_.c_str());
+    if (record.stopper >= stop.by) ::unlink(note_.c_str());
   } else if (leads && limit_is_near()) {
     stop = {record.run, fmt::format("Slurm's time limit is under {} away", format_duration(options_.before)),
             Stopper::time_limit};

@@ -22,6 +22,7 @@ inline constexpr std::string_view stop_was_given = "`fdsm stop` was given";
 [[nodiscard]] Result<> prepare_for_stop(const StopOptions& options);
 
 [[nodiscard]] job::AskToStop stop_on_signal(const job::JobRecord& record, const StopOptions& options);
+[[nodiscard]] job::AskToStop stop_by_command(const job::JobRecord& record, std::uint32_t job_of_script);
 
 /// For a machine that shares the cluster's folder and runs no node. False if no launcher has answered in
 /// time.

@@ -55,7 +55,13 @@ enum class Stop : std::uint8_t {
   saved,  ///< Its ranks never leave that checkpoint.
 };
 /// Who has asked for it. Each overrules those before it.
-enum class Stopper : std::uint8_t { nobody, signal, time_limit, user };
+enum class Stopper : std::uint8_t {
+  nobody,
+  signal,
+  time_limit,
+  script,  ///< Its own batch script has given `fdsm stop`, and so decides what a requeue means.
+  user,
+};
 /// What a run's failure is put down to. Each explains those before it.
 enum class Blame : std::uint8_t {
   unknown,

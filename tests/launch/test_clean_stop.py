@@ -52,6 +52,20 @@ class CleanStop(HostsTest):
         status, output = self.start("--continue", **same).finish()
         self.assertEqual((status, steps("begins", output)), (0, [step]), output)
 
+    def test_a_requeue_goes_on_only_after_a_stop_by_the_jobs_own_script(self):
+        for job_of_script, status in ("8", 75), ("7", 0):
+            self.dir = self.folder / job_of_script
+            (self.folder / "end").unlink(missing_ok=True)
+            job = self.start(env={"SLURM_JOB_ID": "7"})
+            job.await_line("made 5")
+            run("env", "ENVIRONMENT=BATCH", f"SLURM_JOB_ID={job_of_script}", FDSM, "stop", "--dir", self.dir)
+            self.go()
+            step = self.assert_stops(job)
+            (self.folder / "end").touch()
+            requeued = {"SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": "1"}
+            end, output = self.start("--continue", env=requeued).finish()
+            self.assertEqual((end, steps("begins", output)), (status, [] if status else [step]), output)
+
     def test_a_command_whose_node_dies_before_the_job_has_heard_fails(self):
         run(FDSM, "cluster", "up", "-n", 5, *SMALL, "--lease", "20s", "--dir", self.dir)
         self.enterContext(cluster(self.dir))

@@ -5,6 +5,7 @@
 
 #include "launch/processes/source.h"
 #include "launch/program_digest.h"
+#include "launch/slurm/slurm.h"
 #include "launch/story.h"
 #include "system/clock.h"
 #include "system/environment.h"
@@ -68,8 +69,7 @@ Result<> settle_batch_input() {
   if (!std::filesystem::is_fifo(own_input, ignored) && !std::filesystem::is_socket(own_input, ignored))
     return {};
   // Slurm gives a batch script no pipe, so there it is the script's own. Elsewhere it may be a login's.
-  if (environment_variable("ENVIRONMENT") != "BATCH" &&
-      !is_ready(STDIN_FILENO, POLLIN, time_for_first_byte)) {
+  if (slurm::job_of_script() == 0 && !is_ready(STDIN_FILENO, POLLIN, time_for_first_byte)) {
     say("standard input is silent, and this is no batch script, so the ranks get none");
     return {};
   }

@@ -9,7 +9,7 @@ std::string news_mark(const std::string& launch) { return fmt::format("fdsm-news
 void StepReporter::follow(const job::JobRecord& record) {
   using job::Stopper;
   if (record.state == job::State::running) tell(StepNews::attempt);
-  if (record.stopper == Stopper::user) tell(StepNews::user_stop);
+  if (record.stopper >= Stopper::script) tell(StepNews::user_stop);
   // Loading a copy changes the step too.
   if (record.begun && record.filling == 0) {
     if (record.has_checkpoint && record.can_restart()) tell(StepNews::saved);

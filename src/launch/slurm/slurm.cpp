@@ -105,6 +105,8 @@ std::uint32_t restarts() {
 
 BatchJob batch_job() { return {job_number(), restarts(), std::string{array_index()}}; }
 
+std::uint32_t job_of_script() { return first_set({"ENVIRONMENT"}) == "BATCH" ? job_number() : 0; }
+
 BatchJob submission(bool chain) {
   // Slurm sets these only in an array. Elsewhere they are those of the job which has submitted ours.
   const bool seems_member = !first_set({"SLURM_ARRAY_TASK_ID", "SLURM_ARRAY_JOB_ID"}).empty();

@@ -19,6 +19,8 @@ namespace fdsm::launch::slurm {
 /// How often our job has been requeued. The first call may ask the controller.
 [[nodiscard]] std::uint32_t restarts();
 [[nodiscard]] BatchJob batch_job();
+/// The job whose batch script has started this process, or zero.
+[[nodiscard]] std::uint32_t job_of_script();
 /// For the command in a batch script. A `chain` is one batch job, of which each member is another start.
 [[nodiscard]] BatchJob submission(bool chain);
 /// Tells one srun from any other, unless they have the same $FDSM_LAUNCH.
