@@ -378,7 +378,7 @@ Task Job::checkpoint(Rank& rank, std::uint64_t step) {
       .copies = copier == rank.membership.rank ? Copies::sound : Copies::none};
   rank.saves = step;
   co_await insist(rank, call);
-  for (std::uint64_t asked = 0; copier < rank_count_ && asked < 2; ++asked) {
+  for (std::uint64_t asked = 0; copier < rank_count_ && (asked < 2 || rank.result != 0); ++asked) {
     world_.require(
         rank.result == (asked == 0 ? call::Checkpoint::take_copies : call::Checkpoint::check_copies),
         "job: rank {} was not asked about its copies", rank.membership.rank);

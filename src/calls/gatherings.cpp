@@ -185,11 +185,21 @@ bool Processes::puts_own_sections_off(ProcessId id) const {
 }
 
 void Processes::let_own_sections_in() {
-  for (auto& [rank, from] : own_sections_from_) {
-    if (from == Time{} || context_.now < from) continue;
-    from = {};
-    locks_.ask_again();
+  if (checkpoints_.holds_ranks_back()) return;
+  bool any = false;
+  for (const auto& [id, made] : calls_) {
+    if (!std::holds_alternative<call::Lock>(made->call)) continue;
+    const Process& process = processes_.at(made->process);
+    if (process.attempt == 0 || process.attempt != context_.attempt) continue;
+    const auto from = own_sections_from_.find(process.rank);
+    if (from == own_sections_from_.end() || from->second == Time{} || context_.now < from->second ||
+        absent_.contains(process.rank) || !takes_checkpoint(made->process))
+      continue;
+    from->second = {};
+    checkpoints_.note_own_section();
+    any = true;
   }
+  if (any) locks_.ask_again();
 }
 
 bool Processes::section_sleeps_since(Time since) const {
@@ -197,7 +207,8 @@ bool Processes::section_sleeps_since(Time since) const {
     const Pending& made = *entry.second;
     if (made.since > since || processes_.at(made.process).attempt != context_.attempt) return false;
     if (const auto* lock = std::get_if<call::Lock>(&made.call)) return in_section(made.process, lock->thread);
-    return std::holds_alternative<call::Wait>(made.call) && in_section(made.process);
+    const auto* wait = std::get_if<call::Wait>(&made.call);
+    return wait != nullptr && wait->by_holder && in_section(made.process);
   });
 }
 

@@ -108,36 +108,38 @@ Result<Call> decode_modify(const Request& request, const Channel::Payload& paylo
 }  // namespace
 
 Request encode_call(const Call& call, Channel::Payload& payload) {
-  return std::visit(Overloaded{
-                        [&](const call::Read& read) {
-                          return Request{.kind = Kind::read, .length = page_size, .page = read.page};
-                        },
-                        [&](const call::Modify& modify) {
-                          return Request{.kind = Kind::modify,
-                                         .variety = raw(modify.operation.kind),
-                                         .offset = modify.operation.offset,
-                                         .length = put_bytes(modify.operation.data, payload),
-                                         .page = modify.page,
-                                         .value = modify.operation.operand,
-                                         .arrangement = modify.arrangement};
-                        },
-                        [&](const call::Wait& wait) {
-                          return Request{.kind = Kind::wait,
-                                         .variety = static_cast<std::uint8_t>(wait.is_signed),
-                                         .offset = wait.offset,
-                                         .length = wait.site,
-                                         .page = wait.page,
-                                         .value = wait.value};
-                        },
-                        [&](const auto&) {
-                          const bool steps = std::holds_alternative<call::Step>(call);
-                          return Request{.kind = kind_of(call),
-                                         .variety = raw(steps ? Purpose::Kind::step
-                                                              : purpose_of(call).value_or(Purpose{}).kind),
-                                         .length = put(call, payload)};
-                        },
-                    },
-                    call);
+  return std::visit(
+      Overloaded{
+          [&](const call::Read& read) {
+            return Request{.kind = Kind::read, .length = page_size, .page = read.page};
+          },
+          [&](const call::Modify& modify) {
+            return Request{.kind = Kind::modify,
+                           .variety = raw(modify.operation.kind),
+                           .offset = modify.operation.offset,
+                           .length = put_bytes(modify.operation.data, payload),
+                           .page = modify.page,
+                           .value = modify.operation.operand,
+                           .arrangement = modify.arrangement};
+          },
+          [&](const call::Wait& wait) {
+            return Request{.kind = Kind::wait,
+                           .variety = static_cast<std::uint8_t>((wait.is_signed ? Request::signed_wait : 0) |
+                                                                (wait.by_holder ? Request::holders_wait : 0)),
+                           .offset = wait.offset,
+                           .length = wait.site,
+                           .page = wait.page,
+                           .value = wait.value};
+          },
+          [&](const auto&) {
+            const bool steps = std::holds_alternative<call::Step>(call);
+            return Request{
+                .kind = kind_of(call),
+                .variety = raw(steps ? Purpose::Kind::step : purpose_of(call).value_or(Purpose{}).kind),
+                .length = put(call, payload)};
+          },
+      },
+      call);
 }
 
 Result<Call> decode_call(const Request& request, const Channel::Payload& payload, const Layout& layout) {
@@ -150,7 +152,12 @@ Result<Call> decode_call(const Request& request, const Channel::Payload& payload
   if (request.kind == Kind::read) return call::Read{request.page};
   if (request.kind == Kind::modify) return decode_modify(request, payload);
   FDSM_TRY(check_word(request));
-  return call::Wait{request.page, request.offset, request.value, request.length, request.variety != 0};
+  return call::Wait{request.page,
+                    request.offset,
+                    request.value,
+                    request.length,
+                    (request.variety & Request::signed_wait) != 0,
+                    (request.variety & Request::holders_wait) != 0};
 }
 
 Reply encode_answer(const Request& request, const Answer& answer, Channel::Payload& payload) {

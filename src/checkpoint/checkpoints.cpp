@@ -11,9 +11,13 @@
 namespace fdsm {
 namespace {
 
+/// It calls a cut off, and the ranks never hear it.
+constexpr Outcome rank_is_late = Outcome::unavailable;
+
 constexpr const char* not_taken =
     "no checkpoint was taken: another rank could not copy its variables, or record its files, at the block's "
     "end";
+constexpr const char* unprepared = "no checkpoint was taken: another rank could not prepare for it";
 constexpr const char* overwritten =
     "no checkpoint was taken: the program has written to the block's end, where "
     "fdsm_protect and fdsm_keep_file keep another rank's data";
@@ -38,6 +42,7 @@ void Checkpoints::begin(const Membership& membership) {
   write_back_.abort();
   next_veto_ = Veto::none;
   next_copies_ = Copies::none;
+  has_copied_ = must_prepare_again_ = false;
   late_check_ = LateCheck::none;
   const std::set<NodeId> nodes(membership.nodes.begin(), membership.nodes.end());
   rank_ = static_cast<std::uint32_t>(std::ranges::find(membership.nodes, context_.self.node) -
@@ -90,6 +95,7 @@ Task Checkpoints::carry_out() {
   while (!await_commit()) co_await call_.pause();
   if (restores) co_await restore();
   if (!restores) co_await take();
+  has_copied_ = must_prepare_again_ = false;
   call_.enter(Phase::over);
 }
 
@@ -110,30 +116,52 @@ Task Checkpoints::take() {
   co_await meet(use_locks() || veto_ != Veto::none || copies_ != Copies::none);
   bool copies = false;
   if (call_.going() && objected()) co_await hear_objections(copies);
+  // A section may change the block together with a kept file or a variable.
+  if (call_.going() && copies) co_await quiesce();
   const Time met = context_.now;
   if (call_.going() && copies) co_await ask_ranks(call::Checkpoint::take_copies, not_taken);
   if (!call_.going()) co_return;
+  has_copied_ = copies;
   pacer_.note_copying(context_.now - met);
   pacer_.note_cut();
   // The next meeting takes the leader's era to every node, so none lets its ranks go on before the commit.
   const bool stops = leads() && context_.stopping();
+  for (checks_ = 0; call_.going(); checks_ = std::min<int>(checks_ + 1, most_doublings_of_a_wait)) {
+    co_await cut_and_save(saving, stops);
+    if (call_.answer.outcome != rank_is_late) break;
+    // Processes outside the job must not wait for it too.
+    call_.answer = {};
+    call_.enter(Phase::draining);
+    while (question_) co_await call_.pause();
+    co_await meet();
+  }
+}
+
+Task Checkpoints::cut_and_save(Saving saving, bool stops) {
   if (!objected()) {
-    const bool section_began = use_locks();
+    const bool section_began = use_locks() || must_prepare_again_;
     if (!section_began) co_await call_.cut(saving);
     co_await meet(section_began);
     if (objected()) ++context_.counters.cuts_repeated;
   }
-  if (objected()) {
+  if (objected()) co_await cut_between_sections(saving);
+  const bool others_write = restored_in_ != context_.attempt;
+  if (call_.going() && has_copied_ && !others_write) co_await check_copies();
+  if (!call_.going()) co_return;
+  if (has_copied_ && others_write) late_check_ = LateCheck::expected;
+  co_await save(purpose_.argument, saving, stops);
+}
+
+Task Checkpoints::cut_between_sections(Saving saving) {
+  while (call_.going()) {
     co_await quiesce();
     if (!call_.going()) co_return;
     co_await call_.cut(saving);
-    co_await meet();
+    co_await meet(std::exchange(must_prepare_again_, false));
+    if (!objected()) co_return;
+    call_.enter(Phase::draining);
+    co_await ask_ranks(call::Checkpoint::prepare_again, unprepared);
   }
-  const bool others_write = restored_in_ != context_.attempt;
-  if (copies && !others_write) co_await ask_ranks(call::Checkpoint::check_copies, overwritten);
-  if (!call_.going()) co_return;
-  if (copies && others_write) late_check_ = LateCheck::expected;
-  co_await save(purpose_.argument, saving, stops);
 }
 
 Task Checkpoints::ask_ranks(std::uint64_t question, const char* flaw) {
@@ -143,12 +171,24 @@ Task Checkpoints::ask_ranks(std::uint64_t question, const char* flaw) {
   if (call_.going() && objected()) call_.answer = refusal(flaw);
 }
 
+Task Checkpoints::check_copies() {
+  question_ = Answer{.value = call::Checkpoint::check_copies};
+  for (const Time until = context_.now + (1 << checks_) * context_.lease_over(2);
+       question_ && context_.now < until;)
+    co_await call_.pause();
+  const bool is_late = question_.has_value();
+  co_await meet(is_late || copies_ == Copies::flawed);
+  if (!objected()) co_return;
+  co_await meet(is_late);
+  if (call_.going()) call_.answer = objected() ? Answer{rank_is_late} : refusal(overwritten);
+}
+
 Task Checkpoints::check_when_closed() {
   while (call_.going()) {
     while (leads() && late_check_ == LateCheck::expected) co_await call_.pause();
     co_await meet(late_check_ == LateCheck::wanted);
     if (!objected()) break;
-    co_await ask_ranks(call::Checkpoint::check_copies, overwritten);
+    co_await check_copies();
     write_back_.answer = call_.answer;
     late_check_ = LateCheck::expected;
   }
@@ -167,8 +207,7 @@ Task Checkpoints::hear_objections(bool& copies) {
   copies = !objected();
   if (copies) co_return;
   co_await meet(veto_ == Veto::lock);
-  call_.answer = refusal(objected() ? "no checkpoint was taken: a rank holds a lock"
-                                    : "no checkpoint was taken: another rank could not prepare for it");
+  call_.answer = refusal(objected() ? "no checkpoint was taken: a rank holds a lock" : unprepared);
   if (veto_ != Veto::none && cause_of_veto_) call_.answer = refusal(*cause_of_veto_);
 }
 
@@ -185,14 +224,13 @@ Task Checkpoints::quiesce() {
     co_await await_sections(patience);
     co_await meet(use_locks());
     if (!objected()) break;
+    must_prepare_again_ = must_prepare_again_ || has_copied_;
     call_.enter(Phase::called);
     co_await await_sections(patience);
     const Time long_ago = context_.now - leases_of_sleep * context_.settings.lease;
     co_await meet(began <= long_ago && users_.section_sleeps_since(long_ago));
     if (objected()) co_return void(call_.answer = refusal(section_sleeps));
   }
-  // Before the next meeting, or a faster rank's write could land on a dirty page and carry its stores away.
-  call_.enter(Phase::frozen);
 }
 
 Task Checkpoints::await_sections(Duration patience) {
@@ -259,6 +297,8 @@ Task Checkpoints::restore() {
   if (!call_.going()) co_return;
   co_await quiesce();
   if (!call_.going()) co_return;
+  // Before the next meeting, or a faster rank's write could land on a dirty page and carry its stores away.
+  call_.enter(Phase::frozen);
   // Sent again after the restore, it would be applied a second time.
   while (users_.ranks_writes_under_way()) co_await call_.pause();
   co_await meet();

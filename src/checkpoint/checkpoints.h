@@ -29,6 +29,8 @@ class Checkpoints {
   void veto(Veto why, const std::optional<std::string>& cause);
   using Copies = call::Checkpoint::Copies;
   void note_copies(Copies copies) { next_copies_ = std::max(next_copies_, copies); }
+  /// A process that has called the checkpoint may begin a section all the same.
+  void note_own_section() { must_prepare_again_ = true; }
   /// All this node's ranks have come, with the same purpose.
   void start(const Purpose& purpose);
   /// What to tell them, from when they may go on until the next start. Whether other nodes' ranks differed
@@ -62,15 +64,20 @@ class Checkpoints {
 
   Task carry_out();
   Task take();
-  /// Has the ranks take or check their copies. Refuses the call on every node, with `flaw`, if any cannot.
+  Task cut_and_save(Saving saving, bool stops);
+  /// Has the ranks take their copies. Refuses the call on every node, with `flaw`, if any cannot.
   Task ask_ranks(std::uint64_t question, const char* flaw);
+  /// The node is frozen meanwhile, so it waits only for a time.
+  Task check_copies();
   /// Has them checked whenever the leader has closed the block for its commit.
   Task check_when_closed();
   Task await_check();
   /// Refuses the call on every node if any has a veto, and tells whether any has copies.
   Task hear_objections(bool& copies);
-  /// Freezes this node once no section is left on any. Refuses the call on all if one seems to wait for it.
+  /// Returns once no section is left on any node. Refuses the call on all if one seems to wait for it.
   Task quiesce();
+  /// Cuts once no section is left, and none of the callers' own has come after their preparations.
+  Task cut_between_sections(Saving saving);
   Task await_sections(Duration patience);
   /// For when all have cut. Returns once the ranks may go on, and so never if the leader `stops` the run.
   Task save(std::uint64_t step, Saving saving, bool stops = false);
@@ -106,6 +113,9 @@ class Checkpoints {
   std::optional<std::string> cause_of_veto_;
   Copies copies_ = Copies::none;
   Copies next_copies_ = Copies::none;
+  bool has_copied_ = false;
+  bool must_prepare_again_ = false;  ///< A section may have come since.
+  int checks_ = 0;                   ///< That a rank was late for.
   std::optional<Answer> question_;
   /// Where processes outside the job may write, the copies are checked in the middle of the leader's commit.
   enum class LateCheck : std::uint8_t { none, expected, wanted };

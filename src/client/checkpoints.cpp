@@ -64,12 +64,25 @@ Answer answer_node(Attachment& self, const call::Checkpoint& made) {
   return ask_node(self, made);
 }
 
+int prepare(Attachment& self, OpenCall& call, Occasion occasion = Occasion::call) {
+  if (self.link->inherited()) return FDSM_OK;  // It is refused next.
+  if (const Result<> guarded = writer_guard::begin_for_formats(*self.link); !guarded)
+    return fail(Outcome::invalid, guarded.error().message);
+  const int code = prepare_checkpoint(self.place->in_job ? static_cast<std::size_t>(self.place->ranks) : 1,
+                                      occasion != Occasion::call);
+  return code != FDSM_OK ? code : self.private_state.before_checkpoint(call.has_private_state);
+}
+
 /// Does what the node asks for, until the checkpoint has ended or the time is up.
 int see_out(Attachment& self, OpenCall& call, Answer answer) {
   call::Checkpoint made{call.purpose};
   while (answer.outcome == Outcome::ok && answer.value != 0) {
     call.begun = call.all_have_come = true;
-    if (answer.value == call::Checkpoint::take_copies) {
+    if (answer.value == call::Checkpoint::prepare_again) {
+      const auto whole = Caller::Whole::to_the_end(*self.link);
+      note_result(call, OpenCall::while_all_wait([&] { return prepare(self, call, Occasion::step); }));
+    }
+    if (answer.value != call::Checkpoint::check_copies) {
       note_result(call, self.private_state.take(self, call.purpose.argument, call.taken));
       if (const Result<> ended = call.undo_files ? call.undo_files->end_others() : Result<>{}; !ended)
         note_result(call, fail(Outcome::invalid, "no checkpoint was taken: " + ended.error().message));
@@ -82,15 +95,6 @@ int see_out(Attachment& self, OpenCall& call, Answer answer) {
   }
   return answer.outcome == Outcome::invalid && call.failure ? fail(Outcome::invalid, call.failure->cause)
                                                             : raw(answer.outcome);
-}
-
-int prepare(Attachment& self, OpenCall& call, Occasion occasion = Occasion::call) {
-  if (self.link->inherited()) return FDSM_OK;  // It is refused next.
-  if (const Result<> guarded = writer_guard::begin_for_formats(*self.link); !guarded)
-    return fail(Outcome::invalid, guarded.error().message);
-  const int code = prepare_checkpoint(self.place->in_job ? static_cast<std::size_t>(self.place->ranks) : 1,
-                                      occasion != Occasion::call);
-  return code != FDSM_OK ? code : self.private_state.before_checkpoint(call.has_private_state);
 }
 
 int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {

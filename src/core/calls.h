@@ -61,6 +61,7 @@ struct Wait {
   std::uint64_t value = 0;
   std::uint32_t site = 0;  ///< As a barrier's.
   bool is_signed = false;
+  bool by_holder = false;  ///< Its thread has taken a lock that is still held.
 
   [[nodiscard]] bool ends_at(std::uint64_t word) const {
     return is_signed ? static_cast<std::int64_t>(word) >= static_cast<std::int64_t>(value) : word >= value;
@@ -89,6 +90,9 @@ struct Sync {
 /// Threads of one process queue like any other callers. Answers with the number of the last restore before
 /// the grant.
 struct Lock {
+  /// Stands for the thread that does Checkpoint::prepare_again. It is let in as a nested lock is.
+  static constexpr std::uint32_t preparer = UINT32_MAX;
+
   LockName name;
   std::uint32_t thread = 0;  ///< Tells a nested lock from one that begins another section of the process.
 };
@@ -125,12 +129,15 @@ struct Checkpoint {
   /// nothing would tell its second try from its next step.
   enum class Occasion : std::uint8_t { call, step, step_unprepared };
   /// Of the process's private state, in the block. If any rank has some, all are answered `take_copies` once
-  /// all have come, and `check_copies` once nobody can store. Each time they call again, with what has come
-  /// of that. Outside a job they are taken before the call. A restore's answer then has a Combined: the ranks
-  /// put theirs back, and meet in a Barrier for its part 1.
+  /// all have come, and `check_copies` once nobody can store, which is repeated if one is late. Each time
+  /// they call again, with what has come of that. Outside a job they are taken before the call. A restore's
+  /// answer then has a Combined: the ranks put theirs back, and meet in a Barrier for its part 1.
   enum class Copies : std::uint8_t { none, sound, flawed };
   static constexpr std::uint64_t check_copies = 1;
   static constexpr std::uint64_t take_copies = 2;
+  /// To all, if a section of a caller's own process has come after its flush. They also take their copies
+  /// again.
+  static constexpr std::uint64_t prepare_again = 3;
 
   Purpose purpose;
   Milestones follows{};

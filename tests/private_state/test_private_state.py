@@ -412,23 +412,22 @@ class Room(ScriptTest):
                 block.protect("u", u := numpy.full(9, value, "u8"))
             block.restore(); block.checkpoint(1)
             for take, wipes in (block.checkpoint, 0), (block.checkpoint_start, 0), (block.checkpoint, 1):
-                locked, tell = os.pipe()
-                # The checkpoint waits for this section.
+                stored = f"{os.environ['FDSM_ATTEMPT']} {take.__name__} {wipes}"
                 if rank == 1 and os.fork() == 0:
-                    with fdsm.attach().lock(1):
-                        os.write(tell, b".")
-                        while step not in end:  # The table is written last.
-                            pass
-                        end[slice(None) if wipes else end == value] = 0
-                    os._exit(0)
-                if rank == 1:
-                    os.read(locked, 1)
+                    while step not in end:  # The table is written last.
+                        pass
+                    end[slice(None) if wipes else end == value] = 0
+                    append(stored, ""); os._exit(0)
+                # The checkpoint waits for this rank's repeat.
+                if rank == 2:
+                    time_out(take, step); append(stored + " came", ""); await_file(stored)
+                await_file(stored + " came")
                 assert "block's end" in refusal(take, step)
-                assert rank == 0 or os.wait()[1] == 0
+                assert rank != 1 or os.wait()[1] == 0
                 assert block.restore() == 1
             """
-        self.job(code)
-        self.job(code, "--fresh", "--no-lending")
+        self.job(code, ranks=3)
+        self.job(code, "--fresh", "--no-lending", ranks=3)
 
     def test_a_checkpoint_that_has_timed_out_still_checks_the_copies(self):
         self.job(

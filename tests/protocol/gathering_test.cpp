@@ -467,7 +467,9 @@ TEST_F(Gathering, ASectionOfTheCallersOwnProcessIsLetInWhileAnotherRankStaysAway
   ASSERT_TRUE(story.store(*ranks[0], 2));
   ASSERT_EQ(story.outcome(ranks[0]->call(call::Unlock{name})), Outcome::ok);
   ASSERT_EQ(story.outcome(first), Outcome::ok);
+  ASSERT_EQ(first->value_or(Answer{}).value, call::Checkpoint::prepare_again);
   story.wait(10ms);
+  ASSERT_EQ(story.all_call(ranks, checkpoint(1), 10s), 0U);
   EXPECT_EQ(story.all_call(ranks, restore(), 10s), 1U);
   EXPECT_EQ(story.load(*ranks[1]), 2U);
 }
@@ -478,13 +480,35 @@ TEST_F(Gathering, ASectionThatWorksIsWaitedForAndOneThatSleepsRefusesTheCall) {
   ASSERT_EQ(story.outcome(worker.call(call::Lock{{LockSpace::program, 7}})), Outcome::ok);
   const auto first = story.begin(ranks[0]->call(checkpoint(1)));
   const auto second = story.begin(ranks[1]->call(checkpoint(1)));
+  story.begin(worker.call(call::Wait{.value = UINT64_MAX}));
   story.wait(20 * Story::lease);
   ASSERT_FALSE(first->has_value());
-  story.begin(worker.call(call::Wait{.value = UINT64_MAX}));
+  story.begin(worker.call(call::Wait{.value = UINT64_MAX, .by_holder = true}));
   EXPECT_EQ(story.outcome(first, 60 * Story::lease), Outcome::invalid);
   EXPECT_EQ(story.outcome(second), Outcome::invalid);
   story.begin(ranks[0]->call(restore()));
   EXPECT_EQ(story.outcome(ranks[1]->call(restore()), 60 * Story::lease), Outcome::invalid);
+}
+
+TEST(LateRank, HoldsNoOutsiderUpWhileItsCopiesAreChecked) {
+  const Call copied = call::Checkpoint{.purpose = {.kind = Purpose::Kind::checkpoint, .argument = 1},
+                                       .copies = call::Checkpoint::Copies::sound};
+  for (const bool restores : {false, true}) {
+    JobStory story;
+    const auto ranks = story.start_job({story.bystanders()[0], story.bystanders()[1]}, restores);
+    ASSERT_TRUE(!restores || story.all_call(ranks, restore(), 10s) == 0U);
+    ASSERT_TRUE(story.store(*ranks[0], 5));
+    ASSERT_EQ(story.all_call(ranks, copied, 10s), call::Checkpoint::take_copies);
+    ASSERT_EQ(story.all_call(ranks, copied, 10s), call::Checkpoint::check_copies);
+    Process& outsider = story.attach(ranks[0]->machine().id());
+    const Call use = restores ? Call{call::Lock{{LockSpace::program, 7}}}
+                              : call::Modify{PageId{9}, {.kind = Operation::Kind::fetch_add, .operand = 1}};
+    EXPECT_EQ(story.outcome(outsider.call(use), Story::bound), Outcome::ok) << restores;
+    ASSERT_EQ(story.all_call(ranks, copied, 10s), call::Checkpoint::check_copies);
+    ASSERT_EQ(story.all_call(ranks, copied, 10s), 0U);
+    EXPECT_EQ(story.all_call(ranks, restore(), 10s), 1U);
+    EXPECT_EQ(story.load(*ranks[1]), 5U);
+  }
 }
 
 TEST_F(Gathering, AMendingAfterAnOverlappedCheckpointsStartIsNotInItsLockTable) {

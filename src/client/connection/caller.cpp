@@ -160,7 +160,8 @@ Outcome Caller::take_nested_lock(const Call& call) {
   }
 }
 
-Reply Caller::wait_for_word(const Request& request) {
+Reply Caller::wait_for_word(Request request) {
+  if (held_locks::any_of_this_thread()) request.variety |= Request::holders_wait;
   // Those that have the slots may all be waiting for this thread, so without one it reads the word instead.
   for (;; std::this_thread::sleep_for(slotless_poll)) {
     if (const Outcome stopped = standing(); stopped != Outcome::ok) return {.outcome = stopped};
@@ -177,7 +178,7 @@ Reply Caller::wait_for_word(const Request& request) {
         },
         [&](const Channel::Payload& payload) { std::memcpy(&word, payload.data(), sizeof word); },
         Pool::common);
-    const call::Wait wait{.value = request.value, .is_signed = request.variety != 0};
+    const call::Wait wait{.value = request.value, .is_signed = (request.variety & Request::signed_wait) != 0};
     if (reply.outcome != Outcome::ok || wait.ends_at(word)) return reply;
   }
 }

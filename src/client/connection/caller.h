@@ -138,7 +138,7 @@ class Caller {
   };
 
   Caller(const Whole::Limits& limits, NodeLink& link);
-  [[nodiscard]] Reply wait_for_word(const Request& request);
+  [[nodiscard]] Reply wait_for_word(Request request);
   [[nodiscard]] Outcome take_nested_lock(const Call& call);
   [[nodiscard]] std::optional<std::size_t> try_claim(Pool pool);
   /// Waits only if nothing is in flight. Sets `stopped` if no more requests may start.

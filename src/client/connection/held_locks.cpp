@@ -52,6 +52,12 @@ bool is_repeat(std::uint32_t id) {
   return account().unlocked_in_doubt.erase({id, ::gettid()}) != 0;
 }
 
+bool any_of_this_thread() {
+  const std::lock_guard guard{account().mutex};
+  return std::ranges::any_of(account().locks,
+                             [](const auto& lock) { return lock.second.thread == ::gettid(); });
+}
+
 void detached(const NodeLink& link) {
   const std::lock_guard guard{account().mutex};
   std::erase_if(account().locks, [&](const auto& lock) { return lock.second.link == &link; });

@@ -16,6 +16,7 @@ void taken(const NodeLink& link, std::uint32_t id);
 void given_up(std::uint32_t id, Outcome outcome);
 /// This thread has ended its own section by an unlock that gave FDSM_UNKNOWN. True only once.
 [[nodiscard]] bool is_repeat(std::uint32_t id);
+[[nodiscard]] bool any_of_this_thread();
 /// Those that it took pass on with it.
 void detached(const NodeLink& link);
 /// Its own restore has freed them all.
