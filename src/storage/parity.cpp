@@ -95,8 +95,8 @@ bool Parity::repair(Device& log, const Geometry& geometry, std::uint32_t segment
   const std::unique_ptr<Slot> slot = read(segment);
   if (!slot || slot->blocks > geometry.segment_size / block_size) return false;
   const std::uint64_t start = geometry.start_of(segment);
-  AlignedBuffer buffer(slot->blocks * block_size);
-  const std::span<std::byte> bytes = buffer.bytes();
+  AlignedBuffer whole_segment(geometry.segment_size);
+  const std::span<std::byte> bytes = whole_segment.bytes().first(slot->blocks * block_size);
   const bool unreadable = log.read_around_errors(start, bytes, stripes);
   const FramesEnd reached = end_of_frames(bytes, start, geometry.salt);
   const std::size_t sound = reached.offset;
@@ -123,7 +123,8 @@ bool Parity::repair(Device& log, const Geometry& geometry, std::uint32_t segment
     const std::size_t from = unreadable ? 0 : std::min(sound, first * block_size);
     log.write(start + from, bytes.subspan(from));
     log.sync();
-    log.read_patiently(start, bytes);
+    // A disk that has no spare sector cannot mend one, and the rest of the log is none the worse.
+    if (!log.read_past_bad_blocks(start, whole_segment.bytes()).empty()) return false;
     if (whole()) return true;
     throw Unreadable{std::system_error(std::make_error_code(std::errc::io_error),
                                        "the log does not read back as it was written")};

@@ -8,7 +8,7 @@
 //   ODD_STALL     fdatasync waits while a file of that name exists
 //   ODD_FROZEN    and so do rename and unlink, in ODD_FOLDER
 //   ODD_SECTORS   block N of a FILE cannot be read while FILE.bad/N exists, which a write of all of it
-//   removes
+//                 removes, unless it is a folder
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/file.h>

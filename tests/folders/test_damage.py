@@ -7,6 +7,7 @@ import shutil
 import time
 import unittest
 from collections.abc import Callable
+from pathlib import Path
 from unittest import mock
 
 from user import BUILD, FDSM, UserTest, attempt, cluster, python_on, run
@@ -39,11 +40,11 @@ class Damage(UserTest):
                 file.seek(at)
                 file.write(wrong)
 
-    def unreadable(self, bad: dict):
+    def unreadable(self, bad: dict, mark: Callable[[Path], None] = Path.touch):
         for file, blocks in bad.items():
             file.with_suffix(".bad").mkdir()
             for block in blocks:
-                (file.with_suffix(".bad") / str(block)).touch()
+                mark(file.with_suffix(".bad") / str(block))
         library = BUILD / "lib" / "libtest-odd-file-system.so"
         return mock.patch.dict(os.environ, LD_PRELOAD=str(library), ODD_SECTORS="1")
 
@@ -136,6 +137,13 @@ class Damage(UserTest):
         with self.unreadable(bad), cluster(self.dir):
             self.use(f"assert block.read(0, {1000 * PAGE}) == {pages}")
         self.assertEqual(list(self.dir.glob("*/data/*.damaged")), [])
+
+    def test_nor_do_sectors_that_stay_unreadable_once_they_are_written_again(self) -> None:
+        with cluster(self.dir, 5, "4M"):
+            self.use(f"block.write({OFFSET}, {DATA})")
+        bad = {log: [at // PAGE, at // PAGE + 1] for log, at in self.copies()[:2]}
+        with self.unreadable(bad, Path.mkdir), cluster(self.dir):
+            self.use(f"assert block.read({OFFSET}, {PAGE}) == {DATA}")
 
     def test_a_page_that_no_keeper_can_read_at_two_starts_is_back_once_the_errors_pass(self) -> None:
         with cluster(self.dir, 5, "4M"):
