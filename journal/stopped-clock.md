@@ -59,4 +59,7 @@ The stamps do show such a stop. Ending every node that finds one would make each
 - A tenancy that is already active may save to itself and two keepers that have just come back, in a race with its witnesses' answers.
 - A peer whose clock leaps ahead by half a lease looks the same to a node that has [no other witness](bugs/locks/peers-clock-leaps.md).
 
+No rule can keep all stale work from being saved. A host may be frozen together with three keepers of another shard, and cut off with them from the rest. They wake in the state that they would be in if they had only been cut off,
+and then three healthy keepers must take the host's write in time. `StoppedClock.AHostThatIsFrozenAndCutOffWithThreeKeepers*` runs both histories.
+
 Each rule has a planted bug. `client_stopped_clock` freezes a real node and its program, with a clock that a preloaded library sets back.

@@ -62,18 +62,19 @@ bool Clocks::admits(const Batch& batch, const Context& context, Duration patienc
 
 void ShortStop::note(Time from, Duration missed, const Context& context) {
   if (missed <= context.timing.hold) return;
-  if (!matters(context)) *this = {}, from_ = from;
+  std::erase_if(stops_, [&](const Stop& stop) { return !stop.matters(context); });
+  if (stops_.empty() || from >= stops_.back().found_at) return stops_.push_back({from, context.now, missed});
   // Every peer shows the same standstill.
-  const bool another = from >= found_at_;
-  if (!another && missed <= missed_ + context.timing.hold) return;
-  missed_ = another ? missed_ + missed : missed;
-  from_ = std::min(from_, from);
-  found_at_ = context.now;
+  if (Stop& last = stops_.back(); missed > last.missed + context.timing.hold)
+    last = {std::min(last.from, from), context.now, missed};
 }
 
-bool ShortStop::outran(Time renewed, const Context& context) const {
-  return renewed < found_at_ && renewed + context.timing.lease > from_ &&
-         context.now + missed_ > renewed + context.timing.lease;
+std::optional<Duration> ShortStop::outran(Time renewed, const Context& context) const {
+  const Time end = renewed + context.timing.lease;
+  Duration missed{};
+  for (const Stop& stop : stops_)
+    missed += renewed < stop.found_at && end > stop.from ? stop.missed : Duration{};
+  return missed != Duration{} && context.now + missed > end ? std::optional{missed} : std::nullopt;
 }
 
 }  // namespace fdsm

@@ -57,16 +57,23 @@ class ShortStop {
   void note(Time from, Duration missed, const Context& context);
   /// Some lease from before it may yet be in use.
   [[nodiscard]] bool matters(const Context& context) const {
-    return missed_ != Duration{} && context.now < found_at_ + 2 * context.timing.lease;
+    return !stops_.empty() && stops_.back().matters(context);
   }
-  /// A lease that counts from then has ended for its giver before it did for this node.
-  [[nodiscard]] bool outran(Time renewed, const Context& context) const;
-  [[nodiscard]] Duration missed() const { return missed_; }
+  /// What the clock has missed of a lease that counts from then, if that has ended for its giver before it
+  /// did for this node.
+  [[nodiscard]] std::optional<Duration> outran(Time renewed, const Context& context) const;
 
  private:
-  Time from_{};
-  Time found_at_{};
-  Duration missed_{};
+  struct Stop {
+    Time from{};
+    Time found_at{};
+    Duration missed{};
+
+    [[nodiscard]] bool matters(const Context& context) const {
+      return context.now < found_at + 2 * context.timing.lease;
+    }
+  };
+  std::vector<Stop> stops_;
 };
 
 }  // namespace fdsm

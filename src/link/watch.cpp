@@ -88,8 +88,8 @@ void Links::examine_leap() {
 void Links::examine_short_stop() {
   if (!short_stop_.matters(context_)) return;
   for (const Link& link : links_.all()) {
-    if (link.lease.waiting_since() != never && short_stop_.outran(link.lease.answered(), context_))
-      missed_time_ = short_stop_.missed();
+    if (link.lease.waiting_since() != never && !missed_time_)
+      missed_time_ = short_stop_.outran(link.lease.answered(), context_);
   }
 }
 

@@ -101,6 +101,20 @@ TEST(StoppedClock, OneThatLeapsAheadEndsNoOtherHostsPrograms) {
   }
 }
 
+TEST(StoppedClock, NorDoesOneThatLeapsALittleAgainAndAgain) {
+  Story story{8};
+  Process& reader = story.map(story.bystanders()[0]);
+  ASSERT_EQ(story.load(reader), 0U);
+  Machine& leaper = story.host(story.keepers()[1]);
+  for (int count = 0; count < 10; ++count) {
+    story.wait(Story::lease + count * 37ms);
+    leaper.pause();
+    leaper.lose_time(-Story::lease * 2 / 5);
+    leaper.resume();
+  }
+  EXPECT_TRUE(reader.alive());
+}
+
 TEST(StoppedClock, KeepersThatWerePausedMeanwhileStillShowIt) {
   Story story{8};
   const NodeId host = story.bystanders()[0];
@@ -277,6 +291,37 @@ TEST(StoppedClock, AShortStopDoesEndTheProgramsOfAHostThatWasCutOffMeanwhile) {
     story.wait(cut);
     story.fabric().heal();
     EXPECT_TRUE(story.wait_until([&] { return !reader.alive(); }, Story::lease));
+  }
+}
+
+// They are in the same state either way. Without the standstill the copy is right, and three healthy keepers
+// must save it in time.
+TEST(StoppedClock, AHostThatIsFrozenAndCutOffWithThreeKeepersIsLikeOneThatIsOnlyCutOff) {
+  for (const bool frozen : {false, true}) {
+    Story story{20, 1, 2};
+    const Seats seats = story.cluster().witness().view(ShardId{1}).seats;
+    const std::set island{seats[0].node, seats[1].node, seats[2].node};
+    const Address copy{PageId{story.cluster().layout().shard_pages()}, 0};
+    Process& program = story.map(seats[0].node);
+    ASSERT_TRUE(story.write(story.keepers()[0], ice));
+    ASSERT_EQ(story.load(program), ice);
+    story.wait(Story::lease);
+    story.fabric().isolate(island);
+    if (frozen) {
+      const Time stopped = story.now();
+      for (const NodeId node : island) story.pause(node);
+      ASSERT_TRUE(story.write(story.keepers()[0], water));
+      for (const NodeId node : island) story.host(node).lose_time(story.now() - stopped);
+      for (const NodeId node : island) story.host(node).resume();
+    }
+    ASSERT_EQ(story.load(program), ice);
+    const bool saved = story.outcome(program.write(copy, ice)) == Outcome::ok;
+    if (frozen) {
+      KNOWN_ISSUE("clock-stands-still", !saved);
+    } else {
+      EXPECT_TRUE(saved);
+    }
+    for (const NodeId node : island) story.host(node).crash();
   }
 }
 

@@ -86,6 +86,7 @@ TEST_F(TwoLinks, BulkLeavesAfterOtherMessagesAndWaitsUntilItHasBeenRead) {
   EXPECT_NEAR(fill_window(), BulkWindow::narrow, 2 * page_size);
 }
 
+// These are also the calls of a node that stood still while its only peer was paused, and that one must stop.
 TEST_F(TwoLinks, ALeapOfThePeersClockIsNotTakenForAStandstill) {
   round_trip(tick);
   ASSERT_EQ(one.links.missed_time(), std::nullopt);
