@@ -21,6 +21,9 @@ They hold exactly what they would if nothing had moved, however many they are. S
 `KnownLimits.AfterAPowerCutAnyThreeOtherHosts*` tells that story. The planted bug `three-silent-hosts-passed-over` goes on, and so does the model with `NO_THIRD_ANSWER`.
 
 Only a rule on where seats may go can shorten it. There is one for machines: see [the bug](bugs/protocol/dead-machine-blocks-start.md). With five or six machines, two must be able to hold three seats, or two dead ones could not be replaced.
+With 4, 4, 1 and 1 nodes, each large machine must be able to hold three, or the other could not be replaced. So a start waits for one that was replaced: it may have come back and taken over,
+and the two small ones may have gone back in time. `KnownLimits.AfterAPowerCutThatMachine*` tells that story. Barring a replaced machine from a third seat would be safe, but only if the bar were never lifted.
+
 A rule that kept each shard within two groups would help large clusters. But a shard follows its writer into any group, a seat at a time, and released folders obey no such rule.
 
 ## A checkpoint waits for a shard that nobody uses

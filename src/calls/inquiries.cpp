@@ -240,10 +240,21 @@ Health Inquiries::health(const Inquiry& inquiry) const {
   }
   health.missing.assign(missing.begin(), missing.end());
   std::ranges::set_difference(behind, missing, std::back_inserter(health.missing));
+  const auto busy = [&](NodeId node) { return links_.busy_since(node, inquiry.began); };
+  std::ranges::copy_if(health.missing, std::back_inserter(health.busy), busy);
+  std::erase_if(health.missing, busy);
   return health;
 }
 
 bool Inquiries::finished(Inquiry& inquiry) const {
+  // A node's deputy is asked only as the node comes to count as silent.
+  const auto unexplained = [&](NodeId node) {
+    return !links_.answered_since(node, inquiry.began) && !links_.busy_since(node, inquiry.began) &&
+           links_.away_for(node) < context_.timing.reply;
+  };
+  if (inquiry.kind == Inquiry::Kind::survey && context_.now >= inquiry.limit &&
+      std::ranges::any_of(inquiry.unheard, unexplained))
+    inquiry.limit = inquiry.began + context_.timing.silence + context_.timing.reply;
   if (context_.now >= inquiry.limit) return true;
   if (!inquiry.unanswered.empty() && inquiry.kind != Inquiry::Kind::spread) return false;
   // A node with another list may be serving hosts that this one has not asked.

@@ -165,12 +165,14 @@ void print_text(const Health& health, const Disks& disks, const ClusterConfig& c
     fmt::print("missing   {}{}\n", config.name(node),
                trouble == disks.troubles.end() ? "" : ": " + printable(trouble->second));
   }
+  for (const NodeId node : health.busy) fmt::print("busy      {}\n", config.name(node));
   const auto unnamed = [&](NodeId node) { return std::ranges::count(health.missing, node) == 0; };
   for (const auto& [node, trouble] : disks.troubles) {
     if (unnamed(node)) fmt::print("disk      {}: {}\n", config.name(node), printable(trouble));
   }
   for (const NodeId node : disks.silent) {
-    if (unnamed(node)) fmt::print("silent    {}\n", config.name(node));
+    if (unnamed(node) && std::ranges::count(health.busy, node) == 0)
+      fmt::print("silent    {}\n", config.name(node));
   }
   if (!health.diverged.empty()) {
     fmt::print(
@@ -220,6 +222,7 @@ nlohmann::ordered_json to_json(const Health& health, const Disks& disks, const C
           {"serving", health.serving},
           {"whole", health.whole},
           {"missing", numbers_of(health.missing)},
+          {"busy", numbers_of(health.busy)},
           {"silent", numbers_of(disks.silent)},
           {"other_host_list", numbers_of(disks.other_list)},
           {"disk_troubles", troubles},

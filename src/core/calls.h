@@ -261,6 +261,7 @@ struct Health {
   std::vector<NodeId> diverged;  ///< Keepers whose folders seem to be from another copy of the cluster.
   /// Nodes that do not answer, and without which some shard has no three keepers, as far as all others know.
   std::vector<NodeId> stranded{};
+  std::vector<NodeId> busy{};  ///< They run, but have had no time to answer. They are not `missing`.
 };
 
 /// While host lists differ, shards that look whole may depend on a host that was retired elsewhere.

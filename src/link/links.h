@@ -86,6 +86,8 @@ class Links {
   /// The incarnation is over, or has left heartbeats unanswered.
   [[nodiscard]] bool silent(Peer peer) const;
   [[nodiscard]] bool answered_since(NodeId node, Time time) const;
+  /// It has not, for want of processor time.
+  [[nodiscard]] bool busy_since(NodeId node, Time time) const;
   /// The digest of its host list, when it was last heard.
   [[nodiscard]] std::uint32_t host_list(NodeId node) const;
   [[nodiscard]] bool heard_lately(Peer peer) const;

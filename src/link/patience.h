@@ -17,6 +17,12 @@ class Patience {
            context.now - std::max(heard_at_, answered_at_) < context.timing.lease + grace({});
   }
 
+  /// It has said since then that it is short of processor time, or its deputy says so of its present absence.
+  [[nodiscard]] bool busy(const Context& context, Time since) const {
+    return (heard_at_ >= since && grace_ > Duration{}) ||
+           (answered_at_ > heard_at_ && context.now < vouched_until_);
+  }
+
   /// The node's newest batch has come, and asks for so much. Its deputy may be `known` to answer others.
   void take_request(const Context& context, Duration wanted, bool known);
   /// Call it at every tick, with how long the node has been missed. True if its deputy should be asked now.

@@ -54,6 +54,12 @@ bool Links::answered_since(NodeId node, Time time) const {
   return link != nullptr && link->lease.answered() >= time;
 }
 
+bool Links::busy_since(NodeId node, Time time) const {
+  const Link* link = find(node);
+  return link != nullptr && !answered_since(node, time) && link->keeping &&
+         link->patience.busy(context_, time);
+}
+
 std::uint32_t Links::host_list(NodeId node) const {
   const Link* link = find(node);
   return link != nullptr ? link->host_list : 0;

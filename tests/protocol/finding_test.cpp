@@ -341,6 +341,34 @@ TEST(Finding, ALargeMachineAmongSmallOnesIsReplacedToo) {
   EXPECT_TRUE(story.becomes_whole(NodeId{0}));
 }
 
+TEST(Finding, TheOnlyLargeMachineHoldsUpNoStartOnceItIsReplaced) {
+  std::vector<Host> founders;
+  for (const std::uint32_t machine : {0, 0, 0, 0, 1, 2, 3, 4, 5}) founders.push_back({machine, machine});
+  Story story{founders, 1, 1};
+  const NodeId small{8};
+  ASSERT_TRUE(story.write(small, 7));
+  for (const std::uint32_t machine : {1, 2}) crash_machine(story, machine);
+  ASSERT_TRUE(story.becomes_whole(small));
+  for (const NodeId node : {NodeId{4}, NodeId{5}}) story.host(node).start();
+  crash_machine(story, 0);
+  ASSERT_TRUE(story.becomes_whole(small));
+  restart(story, running(story));
+  EXPECT_EQ(story.read(small, 10s), 7U);
+}
+
+TEST(Finding, ASurveyTellsKeepersThatAreOnlyBusyFromOneThatHasStopped) {
+  Story story{6};
+  const std::vector<NodeId> keepers = story.keepers();
+  story.host(keepers[2]).pause();
+  for (const NodeId keeper : std::span{keepers}.last(2)) story.host(keeper).starve();
+  for (int count = 0; count < 10; ++count) {
+    const Health health = story.survey(keepers[0]).value_or(Health{});
+    EXPECT_EQ(health.missing, std::vector{keepers[2]});
+    EXPECT_EQ(health.busy, (std::vector{keepers[3], keepers[4]}));
+    EXPECT_FALSE(is_healthy(health));
+  }
+}
+
 // A start that passes over whole machines is safe only because of this.
 TEST(Finding, TwoMachinesOfSevenNeverHoldThreeSeats) {
   Story story{21, 1, 1, 3};
@@ -421,11 +449,12 @@ TEST(Finding, ABlankDiskThatWasOfferedASeatDoesNotPassForTheOneThatHadAnEarlierS
   for (const std::size_t seat : {0, 1}) story.host(first[seat]).disk().put_back(backups.at(seat));
   for (const std::size_t seat : {2, 3}) story.host(first[seat]).disk().wipe();
   for (const NodeId keeper : first) story.host(keeper).start();
-  EXPECT_EQ(story.read(first[0], 20s), std::nullopt);
-  story.cluster().declare_lost(successor);
   Process& reader = story.attach(first[0]);
   reader.checks_refusals = true;
-  EXPECT_EQ(story.outcome(reader.read(Story::word.page), 20s), Outcome::unavailable);
+  const Pending<Answer> read = story.begin(reader.read(Story::word.page));
+  EXPECT_EQ(story.outcome(read, 20s), std::nullopt);
+  story.cluster().declare_lost(successor);
+  EXPECT_EQ(story.outcome(read, 20s), Outcome::unavailable);
 }
 
 TEST(Finding, AKeeperThatWasReplacedWhileAwayStoresThatAndDropsItsPages) {

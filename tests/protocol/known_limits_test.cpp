@@ -66,6 +66,49 @@ TEST(KnownLimits, AfterAPowerCutAnyThreeOtherHostsMayBeTheOnlyOnesThatKnowOfThei
   EXPECT_EQ(story.read(first[0], 20s), 8U);
 }
 
+/// Machines 0 and 1 have four nodes each, and two more have one. Machine 1 dies and is replaced. It may come
+/// back and take over from machine 0. All then lose power, and machine 1 stays down.
+std::optional<std::uint64_t> read_without_a_large_machine(bool takes_over) {
+  std::vector<Host> founders;
+  for (const std::uint32_t machine : {0, 0, 0, 0, 1, 1, 1, 1, 2, 3}) founders.push_back({machine, machine});
+  Story story{founders, 1, 1};
+  const NodeId small{9};
+  const auto run_without = [&](std::uint32_t machine) {
+    for (Machine& node : story.cluster().machines()) {
+      const bool wanted = founders[raw(node.id())].machine != machine;
+      if (wanted != node.up()) wanted ? node.start() : node.crash();
+    }
+  };
+  EXPECT_TRUE(story.write(small, 7));
+  run_without(1);
+  EXPECT_TRUE(story.becomes_whole(small));
+  std::map<NodeId, FakeDisk::Backup> backups;
+  for (Machine& node : story.cluster().machines()) backups[node.id()] = node.disk().back_up();
+  if (takes_over) {
+    for (const std::uint32_t away : {4, 0}) {
+      run_without(away);
+      story.wait(Story::lease);
+      EXPECT_TRUE(story.becomes_whole(small));
+    }
+    EXPECT_TRUE(story.write(small, 8));
+  }
+  for (Machine& node : story.cluster().machines()) {
+    node.crash();
+    if (founders[raw(node.id())].machine != 1) node.disk().put_back(backups[node.id()]);
+  }
+  run_without(1);
+  return story.read(small, 30s);
+}
+
+TEST(KnownLimits, AfterAPowerCutTheOthersServeWithoutALargeMachineThatWasReplaced) {
+  KNOWN_ISSUE("large-machine-blocks-start", read_without_a_large_machine(false) == 7U);
+}
+
+// Those that run have the same disks as in the story above.
+TEST(KnownLimits, AfterAPowerCutThatMachineMayHaveTakenThreeSeatsSince) {
+  EXPECT_EQ(read_without_a_large_machine(true), std::nullopt);
+}
+
 /// The steward, a keeper and the newcomer are cut off from the other three as that message goes out. Gives
 /// one host of the new set's side, and one of the old set's.
 template <class Step>
@@ -99,16 +142,6 @@ TEST(KnownLimits, ThreeOfTheOldSetWaitBecauseThreeOfTheNewMayBeServing) {
   EXPECT_EQ(story.read(in_old, 20s), std::nullopt);
   story.lose_nothing();
   EXPECT_EQ(story.read(in_old, 20s), 8U);
-}
-
-TEST(KnownLimits, ASurveyDoesNotCallKeepersMissingThatAreOnlyBusy) {
-  Story story{6};
-  const std::vector<NodeId> keepers = story.keepers();
-  for (const NodeId keeper : std::span{keepers}.last(3)) {
-    story.host(keeper).starve();
-    story.cluster().world().after(Story::lease / 2, [&story, keeper] { story.host(keeper).resume(); });
-  }
-  KNOWN_ISSUE("busy-keepers-called-missing", story.survey(keepers[0]).value().missing.empty());
 }
 
 TEST(KnownLimits, ACheckpointDoesWithoutAnUnusedShard) {

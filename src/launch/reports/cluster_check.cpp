@@ -31,7 +31,8 @@ bool rose(Connection& connection, std::string_view counter, std::uint64_t& last)
 
 /// A keeper that is away may have a good copy, and so may the page's owner.
 bool has_lost_a_page(Connection& connection, const Health& health, Timeout timeout) {
-  return health.missing.empty() && std::ranges::any_of(health.copyless, [&](PageId page) {
+  return health.missing.empty() && health.busy.empty() &&
+         std::ranges::any_of(health.copyless, [&](PageId page) {
            return connection.call(call::Read{page}, timeout).outcome != Outcome::ok;
          });
 }
@@ -117,7 +118,7 @@ std::string ClusterCheck::describe(const Health& health, bool leads) {
   return text + disk_trouble_;
 }
 
-// Each question costs its node a handshake, and keepers that are only slow count as missing too.
+// Each question costs its node a handshake, and keepers that are only slow may count as missing too.
 std::string ClusterCheck::disk_trouble(const Health& health, bool leads) const {
   const std::size_t most = leads ? most_nodes_asked : most_nodes_asked / askers_;
   // A keeper whose disk is full is not always counted as missing, so each host also asks its own.
