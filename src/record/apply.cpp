@@ -273,7 +273,7 @@ Verdict on(JobRecord& record, const BeginJob& event) {
   if (record.reserved()) set_block(record, event.untouched ? Block::watched : Block::settled);
   if (event.start == Start::erase) erase(record);
   if (event.start == Start::accept_loss) accept_loss(record, record.stake ? Block::watched : Block::settled);
-  record.stake.guarded = record.stake && !record.held() && event.start != Start::accept_loss;
+  record.stake.guarded = record.stake && !record.held() && event.guarded;
   if (record.contents == Contents::kept) return overtaken;
   if (record.starts_from_checkpoint()) order_rewind(record);
   // Leave to undo others' writes, or to build on the last job's, must not pass to the next run.

@@ -69,6 +69,7 @@ struct BeginJob {
   Filling filling;  ///< Only with an erasure.
   bool branches = false;
   bool restores = false;   ///< That copy is of this job, which restores.
+  bool guarded = false;    ///< See Stake.
   bool untouched = false;  ///< Nobody has written to the reserved block since its job was given up.
 };
 

@@ -143,6 +143,9 @@ std::vector<Event> events_for(const World& world) {
   if (r.has_checkpoint && r.contents != Contents::mid_step && !r.left_unrestorable() &&
       r.contents != Contents::at_checkpoint && r.contents != Contents::overwritten)
     events.emplace_back(UndoLoad{{{r.attempt, r.checkpoint, r.restore - 1}, r.block}});
+  for (Event& event : events) {
+    if (auto* begin = std::get_if<BeginJob>(&event)) begin->guarded = begin->start != Start::accept_loss;
+  }
   return events;
 }
 
