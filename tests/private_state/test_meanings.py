@@ -47,6 +47,25 @@ class Python(ScriptTest):
             ranks=1,
         )
 
+    def test_nor_is_a_local_or_unpickled_one(self):
+        self.job(
+            """
+            import pickle
+            def run(protocol):
+                u = numpy.ones(999)
+                u = pickle.loads(pickle.dumps(u, protocol)) if protocol else u
+                block.protect("u", u); block.checkpoint(1)
+                u = u + 1
+                assert "'u'" in refusal(block.checkpoint, 2)
+                block.protect("u", u.copy().reshape(-1)); block.checkpoint(2)
+            for protocol in 0, 4, 5:
+                run(protocol)
+            view = memoryview(bytearray(8)); block.protect("v", v := numpy.frombuffer(view))
+            del v; block.checkpoint(3)
+            """,
+            ranks=1,
+        )
+
     def test_buffers_that_are_swapped_behind_the_librarys_back(self):
         code = """
             u, v = numpy.zeros(9), numpy.ones(9)

@@ -22,7 +22,7 @@ from ._callbacks import raising_theirs
 from ._errors import Invalid, NotFound, Unavailable, Unknown, check
 from ._library import ArrayEntry, c
 from ._lock import Lock
-from ._protected import REFERENCES_TO_TEMPORARY, as_array, form_of
+from ._protected import as_array, can_be_dropped, form_of
 from ._tiles import Box, Numbers, Tile, Where, ask_for_cells, release, tiling_of
 from ._workers import announce_worker
 
@@ -354,12 +354,13 @@ class Block:
         restore() puts it back, or this call does if it comes later. Change it in place, as by `u[...] = new`,
         or protect the new array under the same name, with the same type, shape and order.
         """
-        is_temporary = sys.getrefcount(data) <= REFERENCES_TO_TEMPORARY and getattr(data, "base", 0) is None
+        references = sys.getrefcount(data)
+        is_watched = can_be_dropped(data, references, sys._getframe().f_back or sys._getframe())
         array = as_array(data)
         for module, source in self._open.protected.modules.new():
             self._open.call(c.fdsm_note_code, text(module), source, len(source))
         self._open.call(c.fdsm_protect_as, text(name), array.ctypes.data, array.nbytes, text(form_of(array)))
-        self._open.protected.add(name, array, is_temporary, self._open.callbacks)
+        self._open.protected.add(name, array, is_watched, self._open.callbacks)
 
     def unprotect(self, name: str) -> None:
         """Leaves it out of later checkpoints. The name can then be protected with another size."""

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import gc
 import sys
+from types import FrameType
 from typing import Any
 
 import numpy as np
@@ -36,13 +38,41 @@ def _count_references(argument: object) -> int:
     return sys.getrefcount(argument)
 
 
-def _references_to_owner(view: NDArray[Any]) -> int:
-    return sys.getrefcount(view.base)
+def _base_of(holder: object) -> object:
+    if isinstance(holder, np.ndarray):
+        return holder.base
+    # Memoryviews of one object share a hidden one, which alone refers to it.
+    return next(iter(gc.get_referents(holder)), None) if type(holder) in _BUFFER_VIEWS else None
 
 
+def _is_pythons(holder: object) -> bool:
+    """Other memory may be in use without any object."""
+    if _base_of(holder) is not None:
+        return _is_pythons(_base_of(holder))
+    return holder.flags.owndata if isinstance(holder, np.ndarray) else type(holder) in (bytes, bytearray)
+
+
+def _most_references(holder: object) -> int:
+    """To any of the objects through which it has its memory."""
+    if _base_of(holder) is None:
+        return 0
+    return max(sys.getrefcount(_base_of(holder)), _most_references(_base_of(holder)))
+
+
+_BUFFER_VIEWS = memoryview, type(gc.get_referents(memoryview(b""))[0])
 # These depend on the version of Python.
-REFERENCES_TO_TEMPORARY = _count_references(np.empty(1))
-_REFERENCES_BY_ONE_VIEW = _references_to_owner(np.empty(1).view())
+_REFERENCES_TO_TEMPORARY = _count_references(np.empty(1))
+_REFERENCES_BY_ONE_VIEW = _most_references(np.empty(1).view())
+
+
+def can_be_dropped(data: object, references: int, caller: FrameType) -> bool:
+    """Whether the program holds that array now, and could use its memory no longer without it."""
+    if not isinstance(data, np.ndarray) or not _is_pythons(data):
+        return False
+    # From 3.14 on, a local variable is passed with no new reference.
+    is_local = sys.version_info >= (3, 14) and any(value is data for value in list(caller.f_locals.values()))
+    is_shared = references > _REFERENCES_TO_TEMPORARY or _most_references(data) > _REFERENCES_BY_ONE_VIEW
+    return is_local or is_shared
 
 
 class Protected:
@@ -52,11 +82,10 @@ class Protected:
         self._checks = 0
         self.modules = Modules()
 
-    def add(self, name: str, array: NDArray[Any], is_temporary: bool, callbacks: Callbacks) -> None:
+    def add(self, name: str, array: NDArray[Any], is_watched: bool, callbacks: Callbacks) -> None:
         self.remove(name)
         self._arrays[name] = array
-        # Memory that NumPy does not own may be in use without any array.
-        if not is_temporary and isinstance(array.base, np.ndarray) and array.base.flags.owndata:
+        if is_watched:
             self._watched.add(name)
         if self._checks == 0:
             self.check_after(callbacks)
@@ -72,7 +101,7 @@ class Protected:
 
     def check(self) -> None:
         for name, array in list(self._arrays.items()):
-            if name in self._watched and _references_to_owner(array) <= _REFERENCES_BY_ONE_VIEW:
+            if name in self._watched and _most_references(array) <= _REFERENCES_BY_ONE_VIEW:
                 raise Invalid(
                     f"the program no longer has the array that is protected as '{name}', as after u = u + 1; "
                     "assign in place, as in u[...] = u + 1, or protect the new array, or end its protection"
