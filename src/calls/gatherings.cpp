@@ -89,7 +89,9 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
           [&](ProcessId handle) { return !processes_.contains(handle) || processes_.at(handle).gone; });
     if (!repeats && (locked || amiss || made.occasion == Occasion::step_unprepared))
       checkpoints_.veto(locked ? Checkpoints::Veto::lock : Checkpoints::Veto::unprepared, amiss);
-    own_sections_from_[process.rank] = context_.now + leases_without_own_sections * context_.settings.lease;
+    Time& from = own_sections_from_[process.rank];
+    from = repeats ? std::max(from, context_.now)
+                   : context_.now + leases_without_own_sections * context_.settings.lease;
     if (!was_counted) checkpoints_.note_copies(made.copies);
     note_absence(caller, false);
     return go_to_meeting();

@@ -42,6 +42,7 @@ void Checkpoints::begin(const Membership& membership) {
   write_back_.abort();
   next_veto_ = Veto::none;
   next_copies_ = Copies::none;
+  put_back_by_.reset();
   has_copied_ = must_prepare_again_ = false;
   late_check_ = LateCheck::none;
   const std::set<NodeId> nodes(membership.nodes.begin(), membership.nodes.end());
@@ -81,6 +82,10 @@ void Checkpoints::advance() {
   for (Procedure* procedure : {&write_back_, &call_, &write_back_}) {
     if (procedure->busy() && context_.attempt <= context_.era.ended) procedure->abort();
     procedure->advance();
+  }
+  if (put_back_by_ && meetings_.reached() >= *put_back_by_ + (meetings_.passed() == nullptr ? 1 : 0)) {
+    put_back_by_.reset();
+    users_.open_sections();
   }
   while (pacer_.advance(under_way() || write_back_.busy())) continue;
   lone_.advance();
@@ -327,7 +332,10 @@ Task Checkpoints::restore() {
   const job::Event conclude = job::ConcludeRestore{context_.attempt};
   if (leads()) co_await change(call_, conclude, changed);
   co_await meet(copies_ != Copies::none);
-  if (call_.going() && objected()) call_.answer.report = Combined{};
+  if (call_.going() && objected()) {
+    call_.answer.report = Combined{};
+    put_back_by_ = meetings_.reached() + 1;
+  }
   users_.ranks_restored(number);
   restore_ = number;
   restored_in_ = context_.attempt;

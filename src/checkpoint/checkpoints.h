@@ -47,10 +47,10 @@ class Checkpoints {
 
   /// The ranks' checkpoint or restore, from when all on this node have called it until they may store again.
   [[nodiscard]] bool under_way() const { return call_.phase() != Phase::over; }
-  /// It waits for their sections to end.
-  [[nodiscard]] bool awaits_sections() const { return call_.phase() == Phase::draining; }
+  /// It waits for their sections to end, or for their private state, so none may begin.
+  [[nodiscard]] bool awaits_sections() const { return call_.phase() == Phase::draining || put_back_by_; }
   /// It does, or has stopped their stores since.
-  [[nodiscard]] bool holds_ranks_back() const { return call_.phase() >= Phase::draining; }
+  [[nodiscard]] bool holds_ranks_back() const { return call_.phase() >= Phase::draining || put_back_by_; }
 
   [[nodiscard]] Pacer& pacer() { return pacer_; }
   [[nodiscard]] LoneCalls& lone() { return lone_; }
@@ -114,8 +114,9 @@ class Checkpoints {
   Copies copies_ = Copies::none;
   Copies next_copies_ = Copies::none;
   bool has_copied_ = false;
-  bool must_prepare_again_ = false;  ///< A section may have come since.
-  int checks_ = 0;                   ///< That a rank was late for.
+  bool must_prepare_again_ = false;           ///< A section may have come since.
+  int checks_ = 0;                            ///< That a rank was late for.
+  std::optional<std::uint64_t> put_back_by_;  ///< The meeting that the ranks hold once they have theirs back.
   std::optional<Answer> question_;
   /// Where processes outside the job may write, the copies are checked in the middle of the leader's commit.
   enum class LateCheck : std::uint8_t { none, expected, wanted };

@@ -474,6 +474,31 @@ TEST_F(Gathering, ASectionOfTheCallersOwnProcessIsLetInWhileAnotherRankStaysAway
   EXPECT_EQ(story.load(*ranks[1]), 2U);
 }
 
+TEST_F(Gathering, ItIsAlsoIfTheCallTimesOutAndIsRepeated) {
+  start({0, 1});
+  auto call = story.begin(ranks[0]->call(checkpoint(1), 3 * Story::lease));
+  story.wait(10ms);
+  const auto lock = story.begin(ranks[0]->call(call::Lock{{LockSpace::program, 7}}));
+  for (int repeat = 0; repeat < 10; ++repeat) {
+    ASSERT_EQ(story.outcome(call, 4 * Story::lease), Outcome::unknown);
+    call = story.begin(ranks[0]->call(checkpoint(1), 3 * Story::lease));
+  }
+  EXPECT_TRUE(lock->has_value());
+}
+
+TEST_F(Gathering, NoSectionBeginsAfterARestoreUntilAllHaveTheirPrivateStateBack) {
+  start({0, 1});
+  const Call restores = call::Checkpoint{.purpose = {.kind = Purpose::Kind::restore},
+                                         .copies = call::Checkpoint::Copies::sound};
+  ASSERT_TRUE(story.all_call(ranks, restores, 10s).has_value());
+  const auto lock = story.begin(worker_of(0).call(call::Lock{{LockSpace::program, 7}}));
+  story.wait(3 * Story::lease);
+  EXPECT_FALSE(lock->has_value());
+  ASSERT_TRUE(
+      story.all_call(ranks, call::Barrier{{.kind = Purpose::Kind::restore, .part = 1}}, 10s).has_value());
+  EXPECT_EQ(story.outcome(lock), Outcome::ok);
+}
+
 TEST_F(Gathering, ASectionThatWorksIsWaitedForAndOneThatSleepsRefusesTheCall) {
   start({0, 1});
   Process& worker = worker_of(0);
