@@ -51,6 +51,8 @@ void Witness::sealed(ShardId shard, Generation generation) {
 
 void Witness::recorded(ShardId shard, const Record& record) {
   shards_[shard].proposed[record.view.generation] = record.view.seats;
+  Rewind& restore = shards_[shard].restore;
+  if (record.view.rewind.number > restore.number) restore = record.view.rewind;
   // A farewell has the same view, and lists nothing.
   shards_[shard].chosen.try_emplace(record.view.generation, record.versions);
 }
@@ -66,6 +68,12 @@ std::vector<PageVersion> Witness::saved(ShardId shard, const Layout& layout) con
   for (const auto& [one, nodes] : reached_) {
     if (layout.shard_of(one.page) == shard && one.version.generation == generation && nodes.size() >= quorum)
       versions.push_back(one);
+  }
+  // Keepers drop those as they take its record, before the shard opens.
+  if (const Rewind& restore = shards_.at(shard).restore; restore.number > view(shard).rewind.number) {
+    std::erase_if(versions, [&](const PageVersion& one) {
+      return layout.in_block(one.page) && one.version.interval >= restore.checkpoint;
+    });
   }
   return versions;
 }

@@ -30,7 +30,8 @@ class Witness {
   [[nodiscard]] bool unseated(ShardId shard, NodeId node, Generation after, Generation through) const;
   /// How many seats they have in the newest view that has opened, or in one that may yet replace it.
   [[nodiscard]] std::size_t most_seats(ShardId shard, const std::set<NodeId>& nodes) const;
-  /// The versions of the newest record that has opened, and those that have reached three disks since.
+  /// The versions of the newest record that has opened, and those that have reached three disks since,
+  /// but for any that a restore has begun to undo.
   [[nodiscard]] std::vector<PageVersion> saved(ShardId shard, const Layout& layout) const;
   /// How many disks have ever durably held a version in which the word satisfies `shows_write`.
   [[nodiscard]] std::size_t disks_with(Address address,
@@ -40,6 +41,7 @@ class Witness {
   struct Shard {
     View opened;
     Generation sealed{};
+    Rewind restore;  ///< The last that a keeper has recorded.
     std::map<Generation, Seats> proposed;
     std::map<Generation, std::vector<PageVersion>> chosen;
     std::map<Incarnation, Generation> admitted;

@@ -62,7 +62,9 @@ void Keeper::on(Peer from, const msg::Recall& recall) {
   if (!repeated && (behind || recall.generation <= kept.promised)) {
     return answer_recall(recall.shard, kept, from.node, recall.generation, true);
   }
-  kept.recall_heard_at = context_.now;
+  // A steward that hears no answer gets no further, however often it repeats itself.
+  kept.recall_heard_at =
+      repeated ? std::max(kept.recall_heard_at, links_.listened_until(from.node)) : context_.now;
   if (!repeated) {
     if (kept.promised <= kept.served.generation || kept.steward == Peer{}) kept.promised_at = context_.now;
     kept.promised = recall.generation;

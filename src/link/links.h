@@ -88,6 +88,8 @@ class Links {
   [[nodiscard]] bool answered_since(NodeId node, Time time) const;
   /// It has not, for want of processor time.
   [[nodiscard]] bool busy_since(NodeId node, Time time) const;
+  /// When the first batch left that it has not answered, or else now.
+  [[nodiscard]] Time listened_until(NodeId node) const;
   /// The digest of its host list, when it was last heard.
   [[nodiscard]] std::uint32_t host_list(NodeId node) const;
   [[nodiscard]] bool heard_lately(Peer peer) const;

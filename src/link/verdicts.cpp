@@ -60,6 +60,11 @@ bool Links::busy_since(NodeId node, Time time) const {
          link->patience.busy(context_, time);
 }
 
+Time Links::listened_until(NodeId node) const {
+  const Link* link = find(node);
+  return std::min(link != nullptr ? link->lease.waiting_since() : never, context_.now);
+}
+
 std::uint32_t Links::host_list(NodeId node) const {
   const Link* link = find(node);
   return link != nullptr ? link->host_list : 0;

@@ -72,6 +72,22 @@ TEST(Witness, DoesNotCountAStewardThatOpenedAShardWhileItsDiskHadFailed) {
   }
 }
 
+TEST(Witness, ExpectsCopiesOfAllThatARestoreUnderWayKeeps) {
+  World world{1, false};
+  Witness witness{world};
+  const Layout layout{16, 5};
+  const View opened{.generation = Generation{5}};
+  const PageVersion before{PageId{1}, {opened.generation, 1, 24}};
+  const PageVersion after{PageId{1}, {opened.generation, 2, 25}};
+  witness.recorded(ShardId{0}, {.view = opened, .versions = {before, after}});
+  witness.sent({.casual = {msg::Open{.shard = ShardId{0}, .view = opened}}});
+  witness.recorded(ShardId{0}, {.view = {.generation = Generation{6}}});
+  EXPECT_EQ(witness.saved(ShardId{0}, layout), (std::vector{before, after}));
+  witness.recorded(ShardId{0},
+                   {.view = {.generation = Generation{7}, .rewind = {.number = 1, .checkpoint = 25}}});
+  EXPECT_EQ(witness.saved(ShardId{0}, layout), std::vector{before});
+}
+
 TEST(Simulator, SeedReplaysExactly) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed)
     EXPECT_EQ(run_trial(seed, {}).tally, run_trial(seed, {}).tally);

@@ -99,12 +99,23 @@ TEST(KnownWaits, StoreIsServedBeforeALaterWrite) {
   EXPECT_NE(word_of(seen.value_or(Mapped{}).bytes, Story::word.word), 3U);
 }
 
+void await_request(Story& story, NodeId node) {
+  bool asked = false;
+  story.lose([&](NodeId from, NodeId, const Batch& batch) {
+    asked = asked || (from == node && carries<msg::Request>(batch));
+    return false;
+  });
+  EXPECT_TRUE(story.wait_until([&] { return asked; }, Story::bound));
+  story.lose_nothing();
+}
+
 // A page waits only briefly for a thread, which may have been stopped for good.
 TEST(KnownWaits, StoreKeepsItsTurnWhileItsThreadHasNoProcessor) {
   Story story{9};
   const std::vector<NodeId> hosts = story.bystanders();
   for (const NodeId host : hosts) ASSERT_TRUE(story.write(host, 1));
   const Pending<Mapped> store = story.begin(story.map(hosts[0]).touch(Story::word.page, Access::write));
+  await_request(story, hosts[0]);
   story.host(hosts[0]).pause_programs();
   story.wait(5ms);
   const Pending<Answer> later = story.begin(story.attach(hosts[1]).write(Story::word, 3));
@@ -412,6 +423,48 @@ TEST(KnownWaits, ResetsEndHoweverLongTheWayBetweenTwoWriters) {
   story.wait(10s);
   EXPECT_EQ(story.cluster().total(&Counters::resets), resets);
   EXPECT_GT(story.cluster().total(&Counters::handoffs), handoffs + 100);
+}
+
+// Two answers are lost, and one of the two keepers that were not asked is gone.
+TEST(KnownWaits, ASaveAsksAgainAtOnceIfTheOtherKeepersAreTooFew) {
+  Story story{6};
+  const std::vector<NodeId> keepers = story.keepers();
+  const NodeId writer = story.bystanders()[0];
+  story.destroy(keepers[4]);
+  ASSERT_TRUE(story.write(writer, 1));
+  story.wait(Story::lease);
+  int lost = 0;
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    return to == writer && carries<msg::Saved>(batch) && lost++ < 2;
+  });
+  lost = 2;
+  for (std::uint64_t value = 2; value < 5; ++value) ASSERT_TRUE(story.write(writer, value));
+  lost = 0;
+  EXPECT_TRUE(story.write(writer, 5, Story::lease / 3));
+  story.lose_nothing();
+}
+
+// Its link was slow before it went deaf, so it takes the keepers for slow, and goes on recalling.
+TEST(KnownWaits, AStewardThatHearsNothingDoesNotKeepOthersFromTheReset) {
+  Story story{7};
+  const NodeId steward = story.view().steward.node;
+  const std::vector<NodeId> hosts = story.bystanders();
+  ASSERT_TRUE(story.store(story.map(hosts[0]), 1));
+  story.wait(1s);
+  bool recalls = false;
+  Machine& slow = story.host(steward);
+  story.fabric().tap = [&](NodeId from, NodeId to, const Batch& batch) {
+    recalls = recalls || (from == steward && batch.from.node == steward && carries<msg::Recall>(batch));
+    if (to != steward) return true;
+    slow.later(200ms, [&slow, &recalls, batch] {
+      if (!recalls) slow.input().receive(batch);
+    });
+    return false;
+  };
+  story.destroy(hosts[0]);
+  ASSERT_TRUE(story.wait_until([&] { return recalls; }, 10s));
+  EXPECT_TRUE(story.write(hosts[1], 2, Story::lease * 2 / 3));
+  story.lose_nothing();
 }
 
 }  // namespace

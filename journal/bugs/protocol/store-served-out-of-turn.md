@@ -12,5 +12,10 @@
 
 **Cost.** Where stores and calls alternate on one page, each group of calls needs a save of its own, so a round can take twice as long. Pages with only one kind are as before.
 
-**Still open:** the thread that misses its turn (`KnownWaits.StoreKeepsItsTurn*`). Nothing was built for it. Waiting longer lets a stopped process hold up every other writer. Putting a writer first whose
+**Still open:** the thread that misses its turn (`KnownWaits.StoreKeepsItsTurn*`). Waiting longer lets a stopped process hold up every other writer. Putting a writer first whose
 turn changed nothing would let one that keeps storing the same value, as on a spin lock, starve the rest.
+
+**Tried, and taken back.** The page waited up to half a lease for a thread whose `stat` file said that it was runnable. That passed in the simulator. With real nodes, `fdsm bench stores -n 72` on four busy cores
+passed 9 and 2 writers twice, against 3 and 1 without it. And one `SCHED_IDLE` writer on a crowded core made healthy writers wait 0.66 s, against 0.03 s.
+
+The test used to pause its thread before the fault, so no fix could have passed it. It now waits for the request.
