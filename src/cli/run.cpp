@@ -125,6 +125,7 @@ void add_batch(CLI::App& app) {
   command.add_option("--member", options->run.order.batch_job.array_index)->group("");
   command.add_flag("--dir-is-taken", options->dir_is_taken)->group("");
   command.add_flag("--spent-fresh", options->has_spent_fresh)->group("");
+  command.add_flag("--unasked", options->run.order.unasked)->group("");
   command.add_flag("--rejoin", options->rejoins)->group("");
   add_run_options(command, {options, &options->run}, [options] { return launch::run_batch(*options); });
   command.get_option("program")->description("The number of ranks, then the program and its arguments");

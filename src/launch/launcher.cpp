@@ -64,6 +64,8 @@ Launcher::Launcher(Supervisor& supervisor, Order order, const Whereabouts& where
       bell_(supervisor,
             [this](Connection& connection) { return listen_for_bell(connection, supervisor_.wakeup()); }) {
   supervisor.on_stop([this] { link_.interrupt(); });
+  if (bool& doubt = order_.batch_job.made_series)
+    doubt = !input_watch_.means_last_of(whereabouts_.runs_in_series(site_));
 }
 
 Result<Ending> Launcher::run() {
@@ -436,6 +438,7 @@ Tried<> Launcher::start_attempt() {
     JOB_TRY(repeats);
     JOB_TRY(hear_objection(*connection_, record_, order_.missing_work, call_timeout_));
     if (order_.missing_work.empty()) order_.missing_work = whereabouts_.doubt_when_gathered(site_);
+    if (order_.changed_input.first == 0 && !record_.fresh) look_at_input_files();
     JOB_TRY(preparation_.complete_findings(*connection_, record_, order_));
     const job::Event start = job_start(record_, order_, *repeats);
     // The record has no room for all of a long refusal.
@@ -458,6 +461,12 @@ Tried<> Launcher::start_attempt() {
                                   has_loaded_a_result(record_, order_)});
 }
 
+void Launcher::look_at_input_files() {
+  if (vouches_for_inputs(order_)) return;
+  const RunInputs last = input_watch_.last_run();
+  order_.changed_input = {last.job_id, last.changed_file()};
+}
+
 Tried<> Launcher::take_up_attempt() {
   const std::vector<NodeId> placement = job::placement(record_);
   const job::NodeSet needed = job::set_of(placement) & own_nodes_;
@@ -478,17 +487,25 @@ Tried<> Launcher::take_up_attempt() {
   const RankInputs::Share share{
       needed.any(), has_rank_zero,
       input_noted_in_ == attempt ? std::nullopt : std::optional{InputMark{record_.input}}};
-  const auto start_ranks = [&](const RankInput& input) {
+  const auto start_ranks = [&](RankInput input) {
+    if (has_rank_zero && record_.filling == 0) {
+      std::ranges::copy(input_watch_.follow(record_.job_id, whereabouts_.runs_in_series(site_)),
+                        std::back_inserter(input.environment));
+    }
     return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
   };
   attempt_.emplace(supervisor_, record_, order_, call_timeout_);
   if (record_.attempts == 1) whereabouts_.note_visit(site_);
   if (!std::exchange(hosts_noted_, true)) whereabouts_.note_hosts(site_, record_);
   if (hosts_.size() > 1 && !has_taken_part(site_)) note_taking_part(site_, true);
+  if (has_rank_zero && record_.attempts > 1) look_at_input_files();
   if (const job::NodeSet missing = needed & ~situation_.up; missing.any()) {
     attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));
   } else if (digest_of_program(supervisor_.program().path, order_.command) != order_.program_digest) {
     end_run({1, "the program has changed since the job started; --resume carries on with the new one"});
+  } else if (const auto& [reader, path] = order_.changed_input;
+             reader == record_.job_id && record_.attempts > 1 && record_.has_checkpoint && !path.empty()) {
+    end_run({1, describe_changed_input(path)});
   } else if (const Result<> started = (record_.filling != 0 ? RankInput{.standard = null_device(),
                                                                         .command = archiving_.loader(
                                                                             record_, limits_.give_up_after)}

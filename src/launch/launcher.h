@@ -7,6 +7,7 @@
 #include "launch/attempt.h"
 #include "launch/cluster/lost_cluster.h"
 #include "launch/cluster/whereabouts.h"
+#include "launch/inputs/input_watch.h"
 #include "launch/preparation.h"
 #include "launch/processes/rank_inputs.h"
 #include "launch/reports/job_watch.h"
@@ -76,6 +77,8 @@ class Launcher {
   job::Tried<> replace_straggler();
   job::Tried<> start_attempt();
   job::Tried<> take_up_attempt();
+  /// Unless the user has vouched for them. See Order::changed_input.
+  void look_at_input_files();
   job::Tried<> attend_attempt();
 
   job::Tried<> submit(const job::Event& event);
@@ -96,6 +99,7 @@ class Launcher {
 
   Admission admission_{site_, order_, call_timeout_};
   Preparation preparation_{site_, call_timeout_, limits_.give_up_after};
+  InputWatch input_watch_{whereabouts_.input_note(site_)};
   Narrator narrator_;
   Lookout lookout_{supervisor_, call_timeout_};
   LossWatch loss_watch_{site_, order_};

@@ -164,6 +164,13 @@ bool asks_to_continue(const JobRecord& record, const Order& order) {
   return order.continues || order.resume || first_since_requeue(record, order) || is_own_job(record, order);
 }
 
+std::string describe_changed_input(const std::string& path) {
+  return fmt::format(
+      "{} has changed since the job read it. Put it back, or give --continue if that does not matter. To "
+      "start over, give --fresh in a new submission, or another --dir",
+      path);
+}
+
 bool erases(const JobRecord& record, const Order& order) {
   // A script that makes several runs erases each once it has finished. The line that has made its only
   // erasure does not, whatever later lines have built on that.
@@ -255,6 +262,9 @@ Result<> check_may_build_on(const JobRecord& record, const Order& order, std::st
         "{} has stopped at step {}. Add --continue to go on from there with the same inputs, or {}. It is {}",
         its_job, record.step, way_to_start_anew(!archive.empty()), job));
   }
+  if (const auto& [reader, path] = order.changed_input;
+      record.has_checkpoint && reader == record.job_id && !path.empty())
+    return fail(describe_changed_input(path));
   return {};
 }
 

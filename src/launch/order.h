@@ -33,6 +33,7 @@ struct Order {
   std::uint32_t ranks = 0;
   bool continues = false;   ///< The same job may go on from its checkpoint.
   bool uses_block = false;  ///< --continue was given, and not only implied.
+  bool unasked = false;     ///< It was `fdsm batch` that gave it, and not the user.
   /// A systemd unit gives this command, again at each boot. It implies `continues`.
   bool is_unit = false;
   bool resume = false;  ///< Whatever job the block holds may go on.
@@ -48,6 +49,8 @@ struct Order {
   /// Why it must not go on from this cluster's checkpoint: see LastRun. Hosts may differ in this too.
   std::string later_run;
   std::string later_job;  ///< The same, for a run that builds on another job, and so on whichever ran last.
+  /// A file that has changed since the job with that JobRecord::job_id read it. The leader finds that out.
+  std::pair<std::uint64_t, std::string> changed_input;
   /// The JobRecord::job_id of a job that this command has run already, on a cluster that was then lost.
   std::uint64_t own_job = 0;
   std::uint32_t most_stalls = 10;
@@ -82,6 +85,11 @@ inline constexpr const char* work_is_elsewhere =
 
 /// By --continue or --resume, as a systemd unit, or as the requeued batch job that began the record's.
 [[nodiscard]] bool asks_to_continue(const job::JobRecord& record, const Order& order);
+/// The user's own --continue or --resume says that the job may go on with its inputs as they are.
+[[nodiscard]] inline bool vouches_for_inputs(const Order& order) {
+  return order.resume || (order.uses_block && !order.unasked);
+}
+[[nodiscard]] std::string describe_changed_input(const std::string& path);
 /// True with --fresh, unless a requeued script would erase its own progress.
 [[nodiscard]] bool erases(const job::JobRecord& record, const Order& order);
 [[nodiscard]] bool has_had_no_job(const job::JobRecord& record);

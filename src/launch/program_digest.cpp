@@ -1,6 +1,7 @@
 #include "launch/program_digest.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -43,11 +44,14 @@ std::vector<fs::path> code_in(const std::string& path, const std::vector<std::st
 
 }  // namespace
 
-std::uint64_t digest_of_file(const fs::path& file, std::uint64_t digest) {
+std::uint64_t digest_of_file(const fs::path& file, std::uint64_t digest,
+                             const std::function<void()>& after_chunk) {
   std::ifstream in{file, std::ios::binary};
   std::string chunk(std::size_t{1} << 18, '\0');
-  while (in.read(chunk.data(), std::ssize(chunk)).gcount() > 0)
+  while (in.read(chunk.data(), std::ssize(chunk)).gcount() > 0) {
     digest = XXH3_64bits_withSeed(chunk.data(), static_cast<std::size_t>(in.gcount()), digest);
+    if (after_chunk) after_chunk();
+  }
   return digest;
 }
 
@@ -61,6 +65,21 @@ std::uint32_t digest_of_surroundings(std::string_view array_index) {
   const std::string words =
       array_index.empty() ? working_folder() : fmt::format("{}\n{}", working_folder(), array_index);
   return static_cast<std::uint32_t>(XXH3_64bits(words.data(), words.size())) | 1;
+}
+
+std::vector<std::string> steady_environment() {
+  constexpr auto varying = std::to_array<std::string_view>(
+      {"SLURM",     "SRUN_",        "SBATCH_",      "SSH_",         "XDG_",         "DBUS_",
+       "KRB5",      "TERM_PROGRAM", "TERM_SESSION", "CUDA_VISIBLE", "ROCR_VISIBLE", "GPU_DEVICE",
+       "HOSTNAME=", "DISPLAY=",     "TERM=",        "TERMCAP=",     "TMUX=",        "TMUX_PANE=",
+       "STY=",      "WINDOWID=",    "TMPDIR=",      "OLDPWD=",      "SHLVL=",       "_="});
+  std::vector<std::string> entries;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    if (std::ranges::none_of(varying, [&](std::string_view start) { return text.starts_with(start); }))
+      entries.emplace_back(text);
+  }
+  return entries;
 }
 
 std::string working_folder() {

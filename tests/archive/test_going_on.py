@@ -604,13 +604,13 @@ class Notes(OnHosts):
         requeued = self.on([0, 1], 2, "--fresh", archive=False, SLURM_JOB_ID=7, SLURM_RESTART_COUNT=1)
         self.assert_one_is_turned_away("none of its work", requeued)
 
-    def test_nor_should_a_sweep_that_was_first_requeued_between_its_runs(self):
+    def test_a_sweep_that_was_first_requeued_between_its_runs_is_known_for_one(self):
         slurm = {"archive": False, "SLURM_JOB_ID": 7}
         self.assert_adds(1, "run", 1, "--continue", **slurm, STATUS=0)
         shutil.rmtree("run")
         self.assert_adds(100, "run", 1, **slurm, ADD=100, SLURM_RESTART_COUNT=1)
-        with known_issue("twice-requeued-sweep"):
-            self.assert_turned_away("several runs", "run", 1, "--continue", **slurm, SLURM_RESTART_COUNT=2)
+        self.assert_turned_away("several runs", "run", 1, "--continue", **slurm, SLURM_RESTART_COUNT=2)
+        self.assertIn("begins 1", self.assert_adds(100, "run", 1, **slurm, ADD=100, SLURM_RESTART_COUNT=2))
 
     def test_a_host_that_sees_a_copy_keeps_the_first_from_starting_over(self):
         self.assert_adds(1, "first", 1)
@@ -627,6 +627,61 @@ class Notes(OnHosts):
         hosts[0].finish()
         self.assert_one_is_turned_away("choice of --archive", self.on([0], 1, "--continue", archive=False))
         self.kill(*hosts)
+
+
+class Inputs(GoingOnTest):
+    def setUp(self):
+        super().setUp()
+        code = ADDER.replace('os.environ["ADD"]', 'open("input").read()')
+        # Its own output, which it also reads.
+        own = "open('count').read(); open('draft', 'w').write(str(os.getpid())); os.rename('draft', 'count')"
+        Path("adder.py").write_text(code.replace("exec(", f"{own}\nexec("))
+        Path("count").touch()
+
+    def start(self, requeues, add):
+        Path("input").write_text(str(add))
+        return {"archive": False, "SLURM_JOB_ID": 7, "SLURM_RESTART_COUNT": requeues}
+
+    def test_a_requeue_goes_on_only_with_the_bytes_that_the_job_has_read(self):
+        self.assert_adds(1, "run", 1, **self.start(0, 1))
+        self.assert_turned_away("input has changed", "run", 2, **self.start(1, 5))
+        self.assert_adds(2, "run", 2, **self.start(2, 1))
+        self.assert_adds(7, "run", 3, "--continue", **self.start(3, 5))
+        self.assert_adds(12, "run", 4, **self.start(4, 5))
+
+    def test_so_does_a_unit(self):
+        self.inside = "sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "sh"
+        Path("input").write_text("1")
+        self.assert_adds(1, "run", 1, archive=False)
+        Path("input").write_text("5")
+        self.assert_turned_away("input has changed", "run", 2, archive=False)
+
+    def test_and_a_restart(self):
+        job = self.held("run", 1, **self.start(0, 1))
+        eventually(lambda: self.is_noted("input"), "the launcher had heard of the file")
+        self.start(0, 5)
+        os.kill(int(Path("run/rank-0.pid").read_text()), signal.SIGKILL)
+        Path("hold").unlink()
+        status, output = job.finish()
+        self.assertEqual((status, "input has changed" in output), (1, True), output)
+
+    def is_noted(self, name):
+        notes = Path(os.environ["XDG_CONFIG_HOME"]).glob("fdsm/.fdsm-inputs-" + "?" * 16)
+        return any(f'/{name}"' in note.read_text() for note in notes)
+
+    def sweep(self, *adds):
+        for add in adds:
+            shutil.rmtree("run", ignore_errors=True)
+            self.assert_adds(add, "run", 1, **self.start(0, add))
+
+    def test_a_sweep_that_skips_its_finished_runs_goes_on_with_the_last(self):
+        self.sweep(1, 2, 3)
+        self.assert_turned_away("several runs", "run", 2, "--continue", **self.start(1, 1))
+        self.assertIn("begins 1", self.assert_adds(6, "run", 2, **self.start(1, 3)))
+
+    def test_unless_nothing_tells_that_from_an_earlier_one(self):
+        self.sweep(1, 2, 1)
+        self.assert_turned_away("several runs", "run", 2, **self.start(1, 1))
 
 
 class Open(OnHosts):

@@ -170,12 +170,23 @@ class Members(BatchTest):
             self.assert_goes_on(saved[index - 1], self.member(index, "--continue", "", FDSM_DIR="disk1/run2"))
 
     def test_a_new_submission_does_not_go_on_unasked_once_an_input_file_has_changed(self):
+        self.use_model(f"{STEPPER} {self.stop_file} <namelist")
         (self.folder / "namelist").write_text("dt = 300")
-        self.signal_launcher(self.start())
+        saved = self.signal_launcher(self.start())
         (self.folder / "namelist").write_text("dt = 600")
+        self.assert_runs_nothing(1, "namelist has changed", self.start(job=8))
+        for name in "namelist", "unread":
+            (self.folder / name).write_text("dt = 300")
+        self.assert_goes_on(saved, self.start(job=9))
+
+    def test_nor_should_it_if_only_a_wrapper_reads_that(self):
+        self.use_model(f'env DT="$(cat namelist)" {STEPPER} {self.stop_file}')
+        (self.folder / "namelist").write_text("300")
+        self.signal_launcher(self.start())
+        (self.folder / "namelist").write_text("600")
         self.stop_file.touch()
         output = self.start(job=8).finish()[1]
-        with known_issue("resubmission-ignores-input-files"):
+        with known_issue("unseen-input-changes"):
             self.assertNotIn("resuming", output)
 
     def test_the_submitting_jobs_index_names_no_folder_but_may_mean_another_experiment(self):

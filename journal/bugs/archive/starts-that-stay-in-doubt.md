@@ -17,11 +17,3 @@ Nothing is lost: the checkpoint stays on the old hosts, and the new run is whole
 
 Both nodes have the same bytes in both histories when they first meet. Only `move` can say which is meant, and the manual asks for a new one. Waiting until the lists agree
 [was built, and taken back](../launching/copy-shares-a-host.md), because it stopped clusters of the first kind.
-
-## `resubmission-ignores-input-files`
-
-1. A job is cancelled, a file that it never reads is edited, and the same submission is made again. It must go on.
-2. The same, but the file is one of its inputs.
-
-Only the program knows which files it reads, and guessing that [was built twice](../../continue-only-when-asked.md). The same holds for a requeue and for a systemd unit.
-Unlike the others, this one has a remedy that is not built: a new submission could need `--continue`. That would end the manual's way of going on after `scancel`.

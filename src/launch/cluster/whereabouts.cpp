@@ -64,22 +64,37 @@ struct Series {
   std::uint64_t cluster = 0;  ///< Zero if it has run none.
   std::uint32_t requeues = 0;
   std::uint64_t job_id = 0;
-  bool several = false;  ///< One of its starts has run another.
+  /// How many it has run. One that was cut short by a requeue, and began anew, counts once.
+  std::size_t runs = 0;
+  bool ended = false;  ///< By itself, so that the script has gone on to its next line.
   bool operator==(const Series&) const = default;
 
   static Series from(const fs::path& file) {
     Series found;
-    std::istringstream{read_note(file)} >> found.cluster >> found.requeues >> found.job_id >> found.several;
+    std::istringstream{read_note(file)} >> found.cluster >> found.requeues >> found.job_id >> found.runs >>
+        found.ended;
     return found;
+  }
+  void write(const fs::path& file) const {
+    write_note(file, fmt::format("{} {} {} {} {:d}\n", cluster, requeues, job_id, runs, ended));
   }
 };
 
 void note_in_series(const fs::path& note, std::uint32_t requeues, const job::JobRecord& record) {
   const Series last = Series::from(note);
-  const bool another = last.cluster != 0 && last.requeues == requeues && last.job_id != record.job_id;
-  const Series now{record.cluster, requeues, record.job_id, last.several || another};
-  if (now != last)
-    write_note(note, fmt::format("{} {} {} {:d}\n", now.cluster, requeues, now.job_id, now.several));
+  const bool another =
+      last.job_id != record.job_id && (last.runs == 0 || last.requeues == requeues || last.ended);
+  const Series now{record.cluster, requeues, record.job_id, last.runs + (another ? 1 : 0)};
+  if (now != last) now.write(note);
+}
+
+void note_end_in_series(const fs::path& note, const job::JobRecord& record) {
+  const bool failed =
+      record.state == job::State::failed && record.has_checkpoint && !record.stopped() && record.status < 128;
+  Series series = Series::from(note);
+  if (series.job_id == record.job_id && (record.last_job.finished || failed) &&
+      !std::exchange(series.ended, true))
+    series.write(note);
 }
 
 std::string name_of_job(const Order& order, const std::string& index) {
@@ -152,9 +167,19 @@ void Whereabouts::tell(const Site& site, Order& order) const {
   order.later_job = later_run(site, any_command);
   const Series series = Series::from(series_note(site));
   if (order.batch_job.requeues == 0 || series.requeues == order.batch_job.requeues) return;
-  order.batch_job.made_series = series.several;
+  order.batch_job.made_series = series.runs > 1;
   order.batch_job.has_run_here =
       series.cluster == site.config.id || (series.cluster != 0 && order.later_run.empty());
+}
+
+std::size_t Whereabouts::runs_in_series(const Site& site) const {
+  return Series::from(series_note(site)).runs;
+}
+
+fs::path Whereabouts::input_note(const Site& site) const {
+  if (order_.batch_job.id == 0 && !order_.is_unit) return {};
+  return place_.empty() ? site.folder.root / ".fdsm-inputs"
+                        : path_of("inputs", digest_of({job_, site.path_on_any_host()}));
 }
 
 std::string Whereabouts::later_run(const Site& site, std::uint64_t command) const {
@@ -176,6 +201,7 @@ std::string Whereabouts::later_run(const Site& site, std::uint64_t command) cons
 }
 
 void Whereabouts::forget_hosts_if_done(const Site& site, const job::JobRecord& record, bool saw_end) const {
+  if (saw_end && record.begun) note_end_in_series(series_note(site), record);
   if (!record.last_job.finished && !(saw_end && record.begun && !record.has_checkpoint)) return;
   std::ranges::for_each(hosts_notes(site, order_.batch_job.array_index), remove_note);
   // Under `fdsm join`, only rank zero knows whether it has written these.

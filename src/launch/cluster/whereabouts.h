@@ -20,6 +20,10 @@ class Whereabouts {
   [[nodiscard]] Result<> check_may_begin(const Site& site) const;
   /// Puts into the order what speaks against starting over, or going on, on this cluster.
   void tell(const Site& site, Order& order) const;
+  /// How many the batch job has made with this command and folder.
+  [[nodiscard]] std::size_t runs_in_series(const Site& site) const;
+  /// See InputNote. Empty for a job that goes on only when asked.
+  [[nodiscard]] std::filesystem::path input_note(const Site& site) const;
   /// Before this host joins a run. The note lasts as long as the result does.
   [[nodiscard]] std::shared_ptr<void> announce(const Site& site) const;
   /// As missing_work(), for what shows only once all hosts have been announced.

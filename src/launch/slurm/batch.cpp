@@ -105,7 +105,7 @@ Result<int> run_batch(BatchOptions options) {
     words->insert(words->begin(), "--member=" + order.batch_job.array_index);
   if (options.dir_is_taken) words->insert(words->begin(), "--dir-is-taken");
   if (submission->has_spent_fresh()) words->insert(words->begin(), "--spent-fresh");
-  if (submission->continues() && !order.fresh) words->insert(words->begin(), "--continue");
+  if (submission->continues() && !order.fresh) words->insert(words->begin(), {"--continue", "--unasked"});
   if (order.stop.before == Duration{} && slurm::has_controller()) {
     const Duration quarter = (slurm::time_limit().value_or(never) - boot_time()) / 4;
     order.stop.before =

@@ -26,19 +26,8 @@ std::string sha256_of(const std::vector<std::string>& words) {
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
-/// Without what differs from login to login, and from job to job.
 std::string submitted_environment(const BatchJob& job) {
-  constexpr auto varying = std::to_array<std::string_view>(
-      {"SLURM",     "SRUN_",        "SBATCH_",      "SSH_",         "XDG_",         "DBUS_",
-       "KRB5",      "TERM_PROGRAM", "TERM_SESSION", "CUDA_VISIBLE", "ROCR_VISIBLE", "GPU_DEVICE",
-       "HOSTNAME=", "DISPLAY=",     "TERM=",        "TERMCAP=",     "TMUX=",        "TMUX_PANE=",
-       "STY=",      "WINDOWID=",    "TMPDIR=",      "OLDPWD=",      "SHLVL=",       "_="});
-  std::vector<std::string> entries;
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string_view text = *entry;
-    if (std::ranges::none_of(varying, [&](std::string_view start) { return text.starts_with(start); }))
-      entries.emplace_back(text);
-  }
+  std::vector<std::string> entries = steady_environment();
   // One that is only inherited does not name the folder, but the program may still read it.
   if (const std::string_view index = environment_variable("SLURM_ARRAY_TASK_ID"); index != job.array_index)
     entries.emplace_back(index);

@@ -1,0 +1,164 @@
+// Reports the files that a rank opens or names, if its launcher asks for that. See job/opened_files.h.
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <charconv>
+#include <climits>
+#include <cstdio>
+#include <cstring>
+
+#include "client/interpose/interposed.h"
+#include "job/opened_files.h"
+
+namespace fdsm::opening {
+namespace {
+
+using job::FileUse;
+
+constinit std::array<char, 64> launchers_pipe{};
+constinit bool has_fortran = false;
+/// For the descriptors of FileUse::either: state_of() when they were opened.
+constinit std::array<std::atomic<std::uint64_t>, 1024> found_as{};
+
+// Any of this may run in a signal handler, and must be no point of cancellation.
+long bare(long number, auto... arguments) {
+  return unchecked_syscall(number, {static_cast<std::uintptr_t>(arguments)...});
+}
+
+/// Returns its length, or zero.
+std::size_t find_path(int descriptor, std::span<char> room) {
+  std::array<char, 40> link{"/proc/thread-self/fd/"};
+  std::to_chars(link.data() + std::strlen(link.data()), &link.back(), descriptor);
+  const char* const name = descriptor == AT_FDCWD ? "/proc/thread-self/cwd" : link.data();
+  return static_cast<std::size_t>(
+      std::max(bare(SYS_readlink, word(name), word(room.data()), room.size()), 0L));
+}
+
+/// With no `name`, of what `folder` itself stands for.
+void send(FileUse use, int folder, std::string_view name) {
+  std::array<char, PIPE_BUF / 4> report{static_cast<char>(use)};
+  std::size_t length = 1;
+  if (!name.starts_with('/')) {
+    length += find_path(folder, std::span{report}.subspan(1, report.size() - 2));
+    if (report[1] != '/') return;
+    if (!name.empty()) report[length++] = '/';
+  }
+  if (length + name.size() >= report.size()) return;
+  length += name.copy(&report[length], name.size()) + 1;
+
+  struct stat status{};
+  if (bare(SYS_stat, word(launchers_pipe.data()), word(&status)) != 0 ||
+      status.st_mode != job::opened_files_mode)
+    return;
+  // As a reader too, so that no SIGPIPE can come.
+  const long pipe = bare(SYS_openat, AT_FDCWD, word(launchers_pipe.data()), O_RDWR | O_NONBLOCK | O_CLOEXEC);
+  if (pipe < 0) return;
+  bare(SYS_write, pipe, word(report.data()), length);
+  bare(SYS_close, pipe);
+}
+
+int report(int result, FileUse use, int folder, const char* name) {
+  const int error = errno;
+  if (result >= 0 && name != nullptr) send(use, folder, name);
+  errno = error;
+  return result;
+}
+
+/// Zero for an empty file. A child that has inherited the descriptor gets another number.
+std::uint64_t state_of(int descriptor) {
+  struct stat status{};
+  if (::fstat(descriptor, &status) != 0 || status.st_size == 0) return 0;
+  const std::array<long, 4> facts{status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec, ::getpid()};
+  return XXH3_64bits(facts.data(), sizeof facts);
+}
+
+bool is_followed(int descriptor) { return descriptor >= 0 && descriptor < std::ssize(found_as); }
+
+int opened(int descriptor, int folder, const char* name, int flags) {
+  if ((flags & (O_PATH | O_DIRECTORY)) != 0) return descriptor;
+  if (has_fortran && is_followed(descriptor)) {
+    const bool either = (flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR;
+    found_as[descriptor] = either ? state_of(descriptor) : 0;
+    if (found_as[descriptor] != 0) return report(descriptor, FileUse::either, folder, name);
+  }
+  const bool reads = (flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_APPEND)) == O_RDONLY;
+  return report(descriptor, reads ? FileUse::read : FileUse::written, folder, name);
+}
+
+FILE* opened(FILE* file, const char* name, std::string_view mode) {
+  const bool reads = mode.starts_with('r') && mode.find('+') == std::string_view::npos;
+  if (file != nullptr) report(0, reads ? FileUse::read : FileUse::written, AT_FDCWD, name);
+  return file;
+}
+
+int named(int result, int folder, const char* name) { return report(result, FileUse::written, folder, name); }
+
+/// libc's function that `ours` takes the place of.
+template <auto ours>
+constinit decltype(ours) plain = nullptr;
+
+int open_file(const char* name, int flags, mode_t mode) {
+  return opened(plain<open_file>(name, flags, mode), AT_FDCWD, name, flags);
+}
+int open_at(int folder, const char* name, int flags, mode_t mode) {
+  return opened(plain<open_at>(folder, name, flags, mode), folder, name, flags);
+}
+int open_checked(const char* name, int flags) {
+  return opened(plain<open_checked>(name, flags), AT_FDCWD, name, flags);
+}
+int close_file(int descriptor) {
+  if (const std::uint64_t found = is_followed(descriptor) ? found_as[descriptor].exchange(0) : 0; found != 0)
+    report(0, state_of(descriptor) == found ? FileUse::left_as_found : FileUse::written, descriptor, "");
+  return plain<close_file>(descriptor);
+}
+int create(const char* name, mode_t mode) { return named(plain<create>(name, mode), AT_FDCWD, name); }
+FILE* open_stream(const char* name, const char* mode) {
+  return opened(plain<open_stream>(name, mode), name, mode);
+}
+FILE* reopen_stream(const char* name, const char* mode, FILE* file) {
+  return opened(plain<reopen_stream>(name, mode, file), name, mode);
+}
+template <long call>
+int give_name(const char* from, const char* to) {
+  return named(plain<give_name<call>>(from, to), AT_FDCWD, to);
+}
+template <long call>
+int give_name_at(int from_folder, const char* from, int folder, const char* to, unsigned flags) {
+  return named(plain<give_name_at<call>>(from_folder, from, folder, to, flags), folder, to);
+}
+
+template <auto ours>
+Route route(void* libc, const char* name) {
+  void* const original = ::dlsym(libc, name);
+  plain<ours> = reinterpret_cast<decltype(ours)>(original);
+  return {original, reinterpret_cast<void*>(ours)};
+}
+
+// The library exports none of these, so other processes' calls go straight to libc.
+[[maybe_unused]] const bool reports = [] {
+  const char* const pipe = std::getenv(job::opened_files_variable);
+  void* const libc = pipe == nullptr ? nullptr : ::dlopen("libc.so.6", RTLD_LAZY | RTLD_NOLOAD);
+  if (libc == nullptr) return false;
+  std::string_view{pipe}.copy(launchers_pipe.data(), launchers_pipe.size() - 1);
+  report(0, FileUse::read, STDIN_FILENO, "");
+  for (const int output : {STDOUT_FILENO, STDERR_FILENO}) named(0, output, "");
+  has_fortran = ::dlsym(RTLD_DEFAULT, "_gfortran_st_open") != nullptr;
+  ::dlerror();
+  if (has_fortran && !divert(std::array{route<close_file>(libc, "close")})) return false;
+  // The other 64-bit twins share their addresses.
+  return divert(std::array{
+      route<open_file>(libc, "open"), route<open_at>(libc, "openat"), route<open_checked>(libc, "__open_2"),
+      route<open_checked>(libc, "__open64_2"), route<create>(libc, "creat"),
+      route<open_stream>(libc, "fopen"), route<reopen_stream>(libc, "freopen"),
+      route<reopen_stream>(libc, "freopen64"), route<give_name<SYS_rename>>(libc, "rename"),
+      route<give_name<SYS_link>>(libc, "link"), route<give_name<SYS_symlink>>(libc, "symlink"),
+      route<give_name_at<SYS_renameat>>(libc, "renameat"),
+      route<give_name_at<SYS_renameat2>>(libc, "renameat2")});
+}();
+
+}  // namespace
+}  // namespace fdsm::opening

@@ -1,0 +1,35 @@
+// Keeps a job's InputNote, from what the ranks on rank zero's host report. See job/opened_files.h.
+#pragma once
+
+#include <memory>
+
+#include "launch/inputs/input_note.h"
+
+namespace fdsm::launch {
+
+class InputWatch {
+ public:
+  /// With an empty path it does nothing.
+  explicit InputWatch(std::filesystem::path note);
+  /// Waits briefly for files that are still being read.
+  ~InputWatch();
+  InputWatch(const InputWatch&) = delete;
+  InputWatch& operator=(const InputWatch&) = delete;
+
+  /// Whether this start means the last of the so many runs that its batch job has made.
+  [[nodiscard]] bool means_last_of(std::size_t runs) const;
+  /// With all that has been reported.
+  [[nodiscard]] RunInputs last_run() const;
+  /// Before ranks start. The files that the job has read count as they are now. Returns what to add to the
+  /// ranks' environment.
+  [[nodiscard]] std::vector<std::string> follow(std::uint64_t job_id, std::size_t number_in_series);
+
+ private:
+  class Collector;
+
+  std::filesystem::path note_;
+  GivenInputs given_;
+  std::shared_ptr<Collector> collector_;
+};
+
+}  // namespace fdsm::launch
