@@ -1,6 +1,7 @@
 #include "launch/run.h"
 
 #include "job/presence.h"
+#include "launch/cluster/replacement.h"
 #include "launch/going_on.h"
 #include "launch/processes/address_space.h"
 #include "launch/program_digest.h"
@@ -146,6 +147,9 @@ Result<int> open_and_run(const RunOptions& options, const Whereabouts& whereabou
   std::shared_ptr<void> blank_note;
   site = open_site(options.site, [&](const Site& blank) -> Result<> {
     FDSM_TRY(set_data_aside(blank.folder, blank.nodes));
+    // One that is a mount cannot be moved, and must not keep the job from going on.
+    if (const auto lost = given_up_cluster(blank.folder))
+      (void)Replacement{blank.folder, options.site}.set_renumbered_nodes_aside(*lost, blank);
     blank_note = note_blank(blank, order);
     return has_copy(order) ? Result<>{} : whereabouts.check_may_begin(blank);
   });

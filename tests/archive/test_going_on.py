@@ -629,6 +629,27 @@ class Notes(OnHosts):
         self.kill(*hosts)
 
 
+class Allocations(OnHosts):
+    """Slurm chooses the hosts, which each have a disk of their own."""
+
+    def assert_step_on(self, hosts, last, **how):
+        names = [f"{self.prefix}{host}" for host in hosts]
+        where = "--slurm", "--size", "4M", "--key", "key", "--give-up-after", "60s"
+        how |= {"SLURM_JOB_NODELIST": ",".join(names), "SLURM_JOB_ID": last}
+        places = ([*where, "--host", name, "--dir", f"{name}/run"] for name in names)
+        launchers = [self.adder(None, last, "--continue", where=place, **how) for place in places]
+        output = "".join(launcher.finish()[1] for launcher in launchers)
+        self.assertEqual((steps("begins", output), steps("total", output)), ([last - 1], [last]), output)
+
+    def test_a_cluster_that_has_replaced_a_lost_one_takes_a_new_host(self):
+        for step, hosts in enumerate([range(1, 7), range(4, 10), [4, 5, 6, 7, 8, 10]], 1):
+            self.assert_step_on(hosts, step)
+
+    def test_a_job_goes_on_with_fewer_hosts_and_then_with_all_again(self):
+        for step, hosts in enumerate([range(1, 7), range(2, 6), range(1, 7)], 1):
+            self.assert_step_on(hosts, step, archive=False)
+
+
 class Inputs(GoingOnTest):
     def setUp(self):
         super().setUp()

@@ -143,10 +143,13 @@ Result<> set_data_aside(const ClusterFolder& folder, std::span<const NodeId> nod
   return {};
 }
 
-Result<> set_all_data_aside(const ClusterFolder& folder) {
+Result<ClusterConfig> given_up_cluster(const ClusterFolder& folder) {
   const fs::path file = given_up_description(folder);
-  const auto config =
-      read_file(file).and_then([&](const std::string& text) { return parse_cluster(text, file); });
+  return read_file(file).and_then([&](const std::string& text) { return parse_cluster(text, file); });
+}
+
+Result<> set_all_data_aside(const ClusterFolder& folder) {
+  const auto config = given_up_cluster(folder);
   return config && !folder.holds_cluster() ? set_data_aside(folder, nodes_beside(*config, NodeId{}))
                                            : Result<>{};
 }

@@ -21,6 +21,8 @@ inline constexpr int cluster_is_lost = ENOTRECOVERABLE;
 
 /// Takes the description of that cluster away, if the folder still has it. Other hosts may share the folder.
 [[nodiscard]] Result<> give_cluster_up(const ClusterFolder& folder, const ClusterConfig& config);
+/// Until a new one has been formed.
+[[nodiscard]] Result<ClusterConfig> given_up_cluster(const ClusterFolder& folder);
 /// If that has been done, and no new cluster has been formed since: makes these nodes blank. It deletes
 /// nothing.
 [[nodiscard]] Result<> set_data_aside(const ClusterFolder& folder, std::span<const NodeId> nodes);

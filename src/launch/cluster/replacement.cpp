@@ -70,7 +70,8 @@ Replacement::Need Replacement::need(const ClusterConfig& config,
     if (!will_tell && costs_a_shard(config, gone)) return Need::new_cluster;
     return Need::next_hosts;
   }
-  return first_missing(listed, config.hosts) != nullptr ? Need::next_hosts : Need::none;
+  // A cluster that has stopped waits for every keeper, so those that are gone need a host among the rest.
+  return !gone.empty() || first_missing(listed, config.hosts) != nullptr ? Need::next_hosts : Need::none;
 }
 
 std::set<std::string> Replacement::dropped_hosts(const ClusterConfig& config,
@@ -110,6 +111,17 @@ Result<> Replacement::set_moved_nodes_aside(const ClusterConfig& config, const C
       moved.push_back(folder_.node(static_cast<NodeId>(node)));
   }
   return set_aside(moved);
+}
+
+Result<> Replacement::set_renumbered_nodes_aside(const ClusterConfig& lost, const Site& blank) const {
+  if (!is_on_own_disks(lost)) return {};
+  std::vector<fs::path> unused;
+  for (std::size_t index = 0; index < lost.hosts.size(); ++index) {
+    const auto node = static_cast<NodeId>(index);
+    if (lost.hosts[index].address == blank.address() && std::ranges::count(blank.nodes, node) == 0)
+      unused.push_back(folder_.node(node));
+  }
+  return set_aside(unused);
 }
 
 Result<> Replacement::set_cluster_aside(const ClusterConfig& config) const {

@@ -23,6 +23,9 @@ class Replacement {
                                            const std::vector<HostConfig>& listed) const;
   /// What a node has left here would be a disk that has gone back in time, should the node return.
   [[nodiscard]] Result<> set_moved_nodes_aside(const ClusterConfig& config, const ClusterConfig& next) const;
+  /// Before a new cluster is formed in place of a lost one. They would pass for other hosts', in a shared
+  /// folder.
+  [[nodiscard]] Result<> set_renumbered_nodes_aside(const ClusterConfig& lost, const Site& blank) const;
   [[nodiscard]] Result<> set_cluster_aside(const ClusterConfig& config) const;
   /// Tells this step's blank hosts, and later allocations, which cluster the job runs on.
   void invite(const ClusterConfig& config) const;

@@ -1,0 +1,8 @@
+# Two allocations that the manual allows did not go on
+
+- **Found by:** An independent tester of the operator's tools, under a real Slurm.
+- **How it showed:** Once a lost cluster had been formed anew from the archive, each later change of hosts was refused, which 0.3.0 had not done. And an allocation that lacked a host, and had no new one, waited until it gave up.
+- **Cause:** The new cluster numbered a host anew, so its disk had two hosts' node folders, and passed for a shared one. Missing hosts' nodes moved only when a new host came, and a stopped cluster waits for every keeper.
+- **Fix:** A host moves its old nodes' folders to `left-behind` before the new cluster forms. Missing nodes move to the hosts that remain, and catch up there.
+- **Test:** `archive.going_on.allocations`, which failed before.
+- **Cost:** A remaining host holds two nodes' data until another is added.
