@@ -14,6 +14,13 @@ bool knows_start(const KeptShard& kept) {
   return kept.shelf.recorded().unanimous == start || std::ranges::count(kept.starts, start) != 0;
 }
 
+// A leaver gets no record of a reset in which it has vouched, so its word must not also count for a rival
+// set.
+Generation admitted_for_recall(const KeptShard& kept) {
+  const View& base = kept.recalled_from;
+  return base.generation < kept.vouched_in && base.seats != kept.vouched_for ? Generation{} : kept.admitted;
+}
+
 /// As take_seat() has marked it.
 Generation blank_until(const KeptShard& kept) {
   const View& recorded = kept.shelf.recorded();
@@ -70,6 +77,11 @@ void Keeper::on(Peer from, const msg::Recall& recall) {
     kept.promised = recall.generation;
     kept.steward = from;
     kept.recalled_from = recall.view;
+    if (!recall.view.opened && !seat_of(recall.view.seats, context_.self.node) &&
+        admitted_for_recall(kept) != Generation{}) {
+      kept.vouched_in = recall.generation;
+      kept.vouched_for = recall.view.seats;
+    }
     kept.gathering = recall.gathers;
     kept.next_vacate =
         context_.now +
@@ -149,7 +161,7 @@ void Keeper::answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generat
                        .rival_at_work = refused && kept.recalling() && kept.steward.node != to &&
                                         context_.now - kept.recall_heard_at < context_.timing.takeover,
                        .view = directory_.view(id),
-                       .admitted = kept.admitted,
+                       .admitted = admitted_for_recall(kept),
                        .intact = intact(kept),
                        .blank_until = blank_until(kept),
                        .first_start = first_start_,

@@ -37,10 +37,13 @@ struct KeptShard {
   std::vector<Incarnation> lapsed;  ///< The writers that it found gone.
   Generation promised{};
   Generation sealed{};
-  Starts starts;           ///< Stored with the seal,
-  Moves moves;             ///< like these.
-  Peer steward;            ///< The one that it promised.
-  View recalled_from;      ///< What that one builds on.
+  Starts starts;       ///< Stored with the seal,
+  Moves moves;         ///< like these.
+  Peer steward;        ///< The one that it promised.
+  View recalled_from;  ///< What that one builds on.
+  /// The last reset in which it has vouched for its successor, and that one's seats. It may have opened.
+  Generation vouched_in{};
+  Seats vouched_for{};
   Generation seated_by{};  ///< As in msg::Recalled.
   Seats seats_before{};
   std::uint64_t offer_ticket = 0;    ///< Of the seal that prepared it for that seat.

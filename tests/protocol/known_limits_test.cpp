@@ -144,6 +144,31 @@ TEST(KnownLimits, ThreeOfTheOldSetWaitBecauseThreeOfTheNewMayBeServing) {
   EXPECT_EQ(story.read(in_old, 20s), 8U);
 }
 
+TEST(KnownLimits, NorDoBothSetsServeIfTheLeaverChangesSidesTwice) {
+  Story story{6};
+  const std::vector<NodeId> keepers = story.keepers();
+  const NodeId leaver = keepers[4];
+  std::set side{keepers[0], keepers[1], story.bystanders()[0]};
+  ASSERT_TRUE(story.write(keepers[0], 7));
+  story.wait(100ms);
+  enum class Act : std::uint8_t { whole, split, leaver_with_new_set, leaver_back } act = Act::whole;
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    // Each side's record begins the next act, and does not reach the leaver.
+    if (act != Act::leaver_back && carries<msg::Accept>(batch) &&
+        side.contains(from) != (act == Act::split)) {
+      act = static_cast<Act>(raw(act) + 1);
+      act == Act::leaver_with_new_set ? void(side.insert(leaver)) : void(side.erase(leaver));
+    }
+    return act != Act::whole && side.contains(from) != side.contains(to);
+  });
+  story.cluster().retire(leaver);
+  ASSERT_TRUE(story.wait_until([&] { return act == Act::leaver_back; }, 60s));
+  ASSERT_TRUE(story.write(keepers[1], 8, 10s));
+  EXPECT_EQ(story.read(keepers[2], 20s), std::nullopt);
+  story.lose_nothing();
+  EXPECT_EQ(story.read(keepers[2], 20s), 8U);
+}
+
 TEST(KnownLimits, ACheckpointDoesWithoutAnUnusedShard) {
   Story story{20, 1, 2};
   const std::vector<NodeId> unused = [&] {
