@@ -11,7 +11,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [The starting point](starting-point.md) | current |
 | [Where the protocol departs from the first design](protocol.md) | current, but for keeper sets: see [keeper-groups.md](keeper-groups.md) |
 | [When a keeper has caught up](catching-up.md) | current |
-| [Five waits beside three healthy keepers](waits-with-a-healthy-majority.md) | current |
+| [Four waits beside three healthy keepers](waits-with-a-healthy-majority.md) | current |
 | [Finding the owner after many migrations](forwarding.md) | current |
 | [150 writers on one page](contention.md) | current |
 | [A contended handoff in a job](handoffs.md) | current |

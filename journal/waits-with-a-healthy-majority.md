@@ -1,4 +1,4 @@
-# Five waits beside three healthy keepers
+# Four waits beside three healthy keepers
 
 Status: current.
 
@@ -40,13 +40,3 @@ A list of the shards in use would settle it, but then the first write to any sha
 
 The two sets have majorities with no host in common, so one of the two sides must wait, and neither knows what the other has heard.
 In `KnownLimits.ThreeOfTheNewSetWait*` and `ThreeOfTheOldSetWait*` the other side does save a write meanwhile.
-
-## Disks hang once the record has gone out
-
-A is the steward, and C, D and N hang. A knows that it has not opened the new set, so it could take the old one up again with B and E. That much is safe while nobody restarts.
-
-But the record may be on the disks of C, D and N. Let A, B and E save a write, and then let a power cut cost A and B their disks, while E stays away.
-A, B, C, D and N are the five of the newest record that anybody has, three of them are intact, and they open the shard without the write.
-
-That could be closed by storing each opening, and having five keepers with an unopened record wait for the one that left. It trades this wait for another after a power cut,
-and adds a sync to every replacement. It was not built.

@@ -72,7 +72,7 @@ void Reset::remind() {
   // The outgoing keeper would take silence for this steward's death, and start a rival reset.
   if (outgoing_ && phase_ != Phase::open && !first) links_.post(*outgoing_, recall());
   // Its disk may be the third that works.
-  if (outgoing_ && phase_ == Phase::sealing && !first && long_wait && left_.counts && !left_.sealed)
+  if (outgoing_ && phase_ != Phase::open && !first && long_wait && left_.counts && !left_.sealed)
     links_.post(*outgoing_, seal_for(left_));
   if (const auto seat = newcomer()) links_.post(members_[*seat].recalled.seats_before[*seat].node, recall());
   for (const Member& member : members_) {
@@ -132,7 +132,7 @@ void Reset::on(Peer from, const msg::Recalled& recalled) {
 void Reset::on(Peer from, msg::Sealed sealed) {
   Member* member = outgoing_ == from.node ? &left_ : this->member(from.node);
   if (member == nullptr || member->peer != from || sealed.generation != view_.generation) return;
-  if (phase_ == Phase::sealing) member->sealed = std::move(sealed);
+  if (phase_ == Phase::sealing || member == &left_) member->sealed = std::move(sealed);
 }
 
 void Reset::on(Peer from, const msg::Accepted& accepted) {
@@ -460,6 +460,24 @@ void Reset::call_off_replacement() {
   try_choosing();
 }
 
+bool Reset::only_old_set_can_accept() {
+  const auto votes = std::ranges::count_if(members_, [](const Member& m) { return m.counts && m.accepted; });
+  return outgoing_ && std::cmp_equal(votes, quorum - 1) && waited_for_stragglers(context_.lease_over(2)) &&
+         left_.sealed && links_.can_keep(*outgoing_) && !links_.superseded(left_.peer);
+}
+
+// Only this steward could have opened it, so the old set has missed no save. Any reset that has built on the
+// record has a higher generation than this view, and so prevails.
+void Reset::withdraw_record() {
+  View old_set = base_;
+  old_set.generation = Generation{raw(view_.generation) + 1};
+  old_set.steward = context_.self;
+  old_set.rewind = view_.rewind;
+  old_set.opened = false;
+  phase_ = Phase::abandoned;
+  directory_.learn(shard_, old_set);
+}
+
 // At most two keepers that count may lack a version, so that any three of them have it.
 msg::Open Reset::opening() const {
   msg::Open open{.shard = shard_, .view = view_, .mended = mended(), .lapsed = lapsed_};
@@ -575,6 +593,7 @@ void Reset::advance(const Shelf& shelf, std::size_t shares) {
       enough([](const Member& member) { return member.accepted; })) {
     return open();
   }
+  if (phase_ == Phase::accepting && only_old_set_can_accept()) return withdraw_record();
 
   if (hopeless()) {
     phase_ = Phase::abandoned;

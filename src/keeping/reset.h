@@ -99,6 +99,9 @@ class Reset {
   [[nodiscard]] bool return_to_recorded_seats();
   void try_choosing();
   void call_off_replacement();
+  /// For half a lease the record has lacked one vote, and the outgoing keeper's disk works.
+  [[nodiscard]] bool only_old_set_can_accept();
+  void withdraw_record();
   void open();
   /// Too few keepers answer for either kind of reset, although they may yet.
   [[nodiscard]] bool stranded() const;

@@ -348,7 +348,7 @@ TEST(KnownWaits, ARetiredKeeperServesWithTwoOthersWhileItsReplacementHangs) {
 }
 
 TEST(KnownWaits, AlsoIfTheDisksHangOnlyOnceTheyHaveSealed) {
-  KNOWN_ISSUE("disks-hang-within-replacement", serves_through_replacement<msg::Accept>());
+  EXPECT_TRUE(serves_through_replacement<msg::Accept>());
 }
 
 TEST(KnownWaits, AReaderThatDiedInTheQueueBehindAnotherCostsNoSecondFailure) {

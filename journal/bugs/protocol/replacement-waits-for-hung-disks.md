@@ -6,8 +6,11 @@
 - **Fix:** After half a lease, the steward also has the retired keeper seal. If that completes a quorum of the old set first, it calls the replacement off. No record names the new set by then.
   A plain time limit was not built: where all disks are slow, no keeper could ever leave.
 - **Cost:** While those disks hang, the retired keeper stays, and each new try stops the shard for half a lease.
-- **Still open:** Once the record has gone out, it cannot be called off. So the shard still waits if the third disk stops between its seal and the record (`disks-hang-within-replacement`).
-- **Test:** `KnownWaits.ARetiredKeeper*`, and the planted bug `replacement-awaits-hung-disks`.
+- **Once the record had gone out,** the shard still waited. If that has lacked one vote for half a lease and the leaver has sealed, the steward now withdraws it: only it could have opened it.
+  It spreads a view of the old set with the very next generation, so that any reset which has built on the record prevails.
+  That rests on two other fixes. [Stored moves](absent-keeper-vouches-for-backups.md) keep the withdrawn record from opening after a power cut, and [the leaver](leaver-counts-for-both-sets.md) counts for only one set.
+  A page still waits if its last save was never acknowledged, and was copied only to the disks that hang.
+- **Test:** `KnownWaits.ARetiredKeeper*` and the next, and the planted bugs `replacement-awaits-hung-disks` and `record-awaits-hung-disks`.
 
 ## Two crashes that are found in turn
 
