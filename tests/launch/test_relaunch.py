@@ -38,7 +38,12 @@ class Relaunch(JobTest):
         os.kill(next(pid for pid in self.survivors() if "FDSM_RANK_PID" in environment_of(pid)), number)
 
     def test_a_launch_that_is_killed_whole_and_gives_zero_is_started_again(self):
-        job = self.start(0)
+        self.kill_whole_and_finish(self.start(0))
+
+    def test_so_is_one_that_gives_the_bare_number_of_the_signal_as_mpich_does(self):
+        self.kill_whole_and_finish(self.start(9))
+
+    def kill_whole_and_finish(self, job):
         while not steps("join", job.output):
             job.await_line(" ")
         os.kill(steps("join", job.output)[0], signal.SIGKILL)

@@ -97,12 +97,14 @@ class Relauncher {
     if (record.blame >= job::Blame::program) return record.blame == job::Blame::loss;
     if (record.state == job::State::failed && record.attempts == 0) return false;  // It was refused.
     // No `join` has lived to tell. After MPI_Abort that is MPI's doing, and the status is the program's.
-    return status == 0 || status > 128 || (status == 1 && record.blame == job::Blame::other_rank);
+    // MPICH gives the bare number of the signal with which it has ended them.
+    return status == 0 || status > 128 || status == SIGKILL ||
+           (status == 1 && record.blame == job::Blame::other_rank);
   }
 
   /// Before any rank had joined. A line that has begun the job once is sound, and `join` refuses with 1.
   /// Otherwise only a kill counts: Open MPI gives 132 if it cannot start a rank, as if a signal had come.
-  static bool was_lost_early(bool begun, int status) { return begun ? status != 1 : status == 128 + SIGKILL; }
+  static bool was_lost_early(bool begun, int status) { return begun ? status != 1 : status % 128 == SIGKILL; }
 
   bool rewind_input() {
     Fd anew = source_.from_start(true);
