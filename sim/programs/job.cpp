@@ -234,13 +234,18 @@ Task Job::work(Rank& worker) {
   co_await make(worker, process.call(call::AwaitCommit{}));
   process.map();
   co_await process.sleep(random_.scaled(2ms));
-  co_await make(worker, process.call(call::Lock{name}));
+  Outcome locked{};
+  co_await make(worker, process.call(call::Lock{name}), &locked);
   const std::uint64_t before =
       word_of((co_await process.touch(twin(0).page, Access::read)).bytes, twin(0).word);
-  co_await expect(worker, twin(1), before);
+  // A holder that loses its lock between its stores leaves half a section, and the next must be told.
+  std::uint64_t& unfinished = half_sections_[worker.membership.attempt];
+  co_await expect(worker, twin(1), before - (locked == Outcome::holder_died ? unfinished : 0));
   co_await store(worker, twin(0), before + 1);
+  ++unfinished;
   co_await process.sleep(random_.scaled(50ms));
   co_await store(worker, twin(1), before + 1);
+  unfinished = 0;
   co_await make(worker, process.call(call::Unlock{name}));
 }
 
@@ -464,8 +469,9 @@ Task Job::insist(Rank& rank, Call call) {
 }
 
 // The library ends a rank that is told that it is fenced.
-Task Job::make(Rank& rank, Eventual<Answer> call) {
+Task Job::make(Rank& rank, Eventual<Answer> call, Outcome* outcome) {
   const Answer answer = co_await call;
+  if (outcome != nullptr) *outcome = answer.outcome;
   rank.take(answer);
   if (answer.outcome == Outcome::fenced) co_await exit_now(rank.process);
   world_.require(answer.outcome == Outcome::ok || answer.outcome == Outcome::holder_died,

@@ -68,7 +68,7 @@ class Job final : public Workload {
   Task expect(Rank& rank, Address address, std::uint64_t value);
   Task store(Rank& rank, Address address, std::uint64_t value);
   Task insist(Rank& rank, Call call);
-  Task make(Rank& rank, Eventual<Answer> call);
+  Task make(Rank& rank, Eventual<Answer> call, Outcome* outcome = nullptr);
 
   [[nodiscard]] Address address_of(std::size_t slot) const;
   [[nodiscard]] std::set<PageId> shared_pages() const;
@@ -120,6 +120,8 @@ class Job final : public Workload {
   std::vector<FakeDirect*> directs_;
   std::uint64_t stray_percent_ = random_.one_of({0, 0, 5, 30});
   std::deque<Rank> ranks_;
+  /// By attempt: the workers that have made only their first store, since one last made its second.
+  std::map<std::uint32_t, std::uint64_t> half_sections_;
   std::deque<Rank> workers_;  ///< The ranks' other processes.
   std::uint32_t attempt_ = 0;
   std::uint32_t concluded_ = 0;  ///< An attempt whose ranks are all done.

@@ -61,7 +61,7 @@ void Links::flush(Settled settled, bool keeping) {
     if (next == context_.self.node || raw(next) >= context_.hosts.size()) continue;
     std::vector<Batch> one;
     one.push_back(std::move(batch));
-    carry(next, std::move(one));
+    carry(next, std::move(one), std::nullopt);
   }
 
   for (Link* link : std::exchange(with_bulk_, {})) {
@@ -178,9 +178,14 @@ void Links::hand_over(Batch batch, Link& link) {
   if (batch.in_round) {
     schedule(hop);
   } else {
-    batch.way >= Way::relay ? depart_soon(hop) : rounds_.hurry(hop.node);
+    send_through(hop, batch.way);
   }
   hop.enclosures.push_back(std::move(batch));
+}
+
+void Links::send_through(Link& hop, Way way) {
+  const bool at_once = way == Way::gateway || (way == Way::relay && !rounds_.paces_relays());
+  at_once ? depart_soon(hop) : rounds_.hurry(hop.node);
 }
 
 void Links::depart_soon(Link& link) {
@@ -202,13 +207,13 @@ void Links::depart(Link& link) {
   for (Batch& batch : link.direct) network.send(link.node, std::move(batch));
   link.direct.clear();
   if (link.direct.capacity() > 1) link.direct.shrink_to_fit();
-  if (!link.enclosures.empty()) carry(link.node, std::exchange(link.enclosures, {}));
+  if (!link.enclosures.empty()) carry(link.node, std::exchange(link.enclosures, {}), link.node);
   link.packet_at = context_.now;
   link.departing = false;
 }
 
 // Any two tenants of a shard have a way to one of its keepers, and so to each other through that keeper.
-void Links::carry(NodeId next, std::vector<Batch> batches) {
+void Links::carry(NodeId next, std::vector<Batch> batches, std::optional<NodeId> due) {
   for (NodeId hop = routes_.onward(next); hop != next; next = std::exchange(hop, routes_.onward(hop))) {
     for (Batch& batch : batches) {
       // A corner was chosen only to share packets, and may be left out.
@@ -218,7 +223,11 @@ void Links::carry(NodeId next, std::vector<Batch> batches) {
     std::erase_if(batches, [](Batch& batch) { return batch.detours++ >= most_detours; });
     if (batches.empty()) return;
   }
-  context_.ports.network.send_together(next, std::move(batches));
+  if (next == due || !rounds_.paces_relays())
+    return context_.ports.network.send_together(next, std::move(batches));
+  std::ranges::move(batches, std::back_inserter(link(next).enclosures));
+  rounds_.hurry(next);
+  context_.wake_at(context_.now);
 }
 
 void Links::release_enclosures() {

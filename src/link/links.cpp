@@ -269,7 +269,7 @@ void Links::pass_on(Batch batch) {
   } else {
     // Not for a search, or each search for a dead node would start another here.
     if (!batch.searching) keep_in_touch(next);
-    batch.way == Way::relay ? depart_soon(link(next)) : rounds_.hurry(next);
+    send_through(link(next), batch.way);
   }
   link(next).enclosures.push_back(std::move(batch));
 }

@@ -239,9 +239,11 @@ class Links {
   static void add_unhurried(Batch& batch, Link& link);
   void hand_over(Batch batch, Link& link);
   void depart_soon(Link& link);
+  void send_through(Link& hop, Way way);
   void depart(Link& link);
   /// Sends them to that node by the way that this node's own batches take.
-  void carry(NodeId next, std::vector<Batch> batches);
+  /// They may wait for a shared packet, unless their hop is the one whose packet is `due`.
+  void carry(NodeId next, std::vector<Batch> batches, std::optional<NodeId> due);
   void release_enclosures();
   void begin_round();
 

@@ -26,6 +26,10 @@ class Split {
 
   /// A node in reach is overloaded. It may be the bridge, and those behind it then need time to be heard.
   void note_overload(const Context& context) { overloaded_until_ = context.now + context.timing.lease; }
+  /// With the machines whose answers have stood in a queue. That shows before a bridge reports its own.
+  void count_late(std::size_t machines, const Context& context) {
+    if (machines >= least_machines) note_overload(context);
+  }
 
   /// How long after its lease a node keeps its rights. A split with no bridge earns nothing, and nor does a
   /// node that has been renewed since many were last silent. Behind a bridge that keeps up, silence is a cut.

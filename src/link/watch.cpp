@@ -117,6 +117,7 @@ void Links::tick() {
 
   std::size_t peers = 0;
   boost::container::flat_set<std::uint32_t> silent_machines;
+  boost::container::flat_set<std::uint32_t> late_machines;
   context_.counters.deputies_unheard = 0;
   for (Link& link : links_.awake()) {
     if (&link == &self_) continue;
@@ -128,6 +129,7 @@ void Links::tick() {
       ++context_.counters.deputies_unheard;
     }
     if (context_.grace > Duration{} || link.patience.overloaded(context_)) split_.note_overload(context_);
+    if (probes_.delay(link.node) > Duration{}) late_machines.insert(context_.host(link.node).machine);
     if (link.tenant) look_after_tenant(link);
     const Duration silence = now - link.lease.heard_at();
     if (link.patience.awaits_answer() && silence > context_.timing.fading &&
@@ -137,6 +139,7 @@ void Links::tick() {
     link.unconfirmed.forget_before(now - context_.timing.interest - grace(link));
   }
   rounds_.count_peers(peers);
+  split_.count_late(late_machines.size(), context_);
   if (context_.hosts.size() > context_.settings.direct_peers)
     split_.count_silent(silent_machines.size(), context_);
 

@@ -42,7 +42,7 @@ void Routes::price(Offers& offers, const Route& route, std::size_t bytes) const 
     const auto delay = corner != nullptr ? corner->round_trip / context_.timing.ordinary_delay : 0;
     offers[raw(way)].cost = bytes + std::bit_width(static_cast<std::uint64_t>(delay));
   }
-  // A relay holds nothing back, where a corner may, and may need the same relay itself.
+  // A corner may need the same relay itself.
   const bool quick = speed_first(context_, rounds_, route, bytes) && suspect(route, Way::direct);
   offers[raw(Way::relay)].cost = quick ? 1 : bytes + 2 * scarce_packet;
 }

@@ -25,6 +25,8 @@ class Rounds {
   [[nodiscard]] bool active() const { return active_; }
   /// This machine could afford a connection from each of its nodes to every other node.
   [[nodiscard]] bool roomy() const { return roomy_; }
+  /// So many hosts could flood the one that bridges a split, unless their batches share packets.
+  [[nodiscard]] bool paces_relays() const { return context_.hosts.size() > context_.settings.direct_peers; }
 
   /// The least time between two packets to one neighbour, if they carry only what was enclosed. It follows
   /// the round trip, so a network that fills up gets fewer and fuller packets.

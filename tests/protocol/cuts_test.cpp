@@ -205,10 +205,14 @@ Task store_in_every_shard(Process& process, std::uint64_t writer, std::uint64_t 
   }
 }
 
+struct Crossing {
+  Duration longest_queue{};
+  std::uint64_t lapses = 0;
+  std::ptrdiff_t writers_fenced = 0;
+};
+
 // Every host misses many peers at once, and those of the smaller part all answer each other's scouts.
-// Returns the longest queue, and how many leases lapsed.
-std::pair<Duration, std::uint64_t> split_with_one_bridge(std::uint32_t packets_a_second) {
-  constexpr std::uint64_t seed = 2;
+Crossing split_with_one_bridge(std::uint32_t packets_a_second, std::uint64_t seed = 2) {
   constexpr std::uint64_t shards = 8;
   Story story{132, seed, shards};
   Uplinks& uplinks = story.fabric().limit({.packets_a_second = packets_a_second});
@@ -216,8 +220,9 @@ std::pair<Duration, std::uint64_t> split_with_one_bridge(std::uint32_t packets_a
   std::vector<NodeId> hosts;
   for (const Machine& machine : story.cluster().machines()) hosts.push_back(machine.id());
   std::ranges::shuffle(hosts, random);
+  std::vector<Process*> writers;
   for (std::uint64_t writer = 0; writer < 24; ++writer) {
-    Process& process = story.map(hosts[writer]);
+    Process& process = *writers.emplace_back(&story.map(hosts[writer]));
     process.start_thread(store_in_every_shard(process, writer, shards));
   }
   story.wait(2500ms);
@@ -227,18 +232,21 @@ std::pair<Duration, std::uint64_t> split_with_one_bridge(std::uint32_t packets_a
   group.insert(hosts.back());
   story.fabric().heal_within(group);
   story.wait(2 * Story::bound);
-  return {uplinks.take_totals().longest_queue, story.cluster().total(&Counters::lapses)};
+  return {uplinks.take_totals().longest_queue, story.cluster().total(&Counters::lapses),
+          std::ranges::count_if(writers, &Process::fenced)};
 }
 
 TEST(Cuts, SearchesOfALargeSplitDoNotFloodItsOnlyBridge) {
-  const auto [queue, lapses] = split_with_one_bridge(30'000);
-  EXPECT_LE(queue / 1ms, Story::lease / 5 / 1ms);
-  EXPECT_EQ(lapses, 0U);
+  const Crossing crossing = split_with_one_bridge(30'000);
+  EXPECT_LE(crossing.longest_queue / 1ms, Story::lease / 5 / 1ms);
+  EXPECT_EQ(crossing.lapses, 0U);
 }
 
 TEST(Cuts, ASlowBridgeIsNotFloodedEither) {
-  const auto [queue, lapses] = split_with_one_bridge(3'000);
-  KNOWN_ISSUE("slow-bridge-is-flooded", lapses == 0);
+  const Crossing crossing = split_with_one_bridge(3'000);
+  EXPECT_LE(crossing.longest_queue / 1ms, Story::lease / 2 / 1ms);
+  EXPECT_EQ(crossing.writers_fenced, 0);
+  KNOWN_ISSUE("slow-bridge-is-flooded", crossing.lapses == 0);
 }
 
 TEST(Cuts, ALargeSplitEndsNoWriterWhenItsBridgeIsThenStarved) {

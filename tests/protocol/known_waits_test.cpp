@@ -467,5 +467,28 @@ TEST(KnownWaits, AStewardThatHearsNothingDoesNotKeepOthersFromTheReset) {
   story.lose_nothing();
 }
 
+TEST(KnownWaits, RepeatsOfOldAnswersDoNotPutOffALostSave) {
+  Story story{6};
+  const NodeId writer = story.bystanders()[0];
+  ASSERT_TRUE(story.write(writer, 1));
+  std::vector<Batch> answers;
+  bool losing = false;
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    if (to == writer && carries<msg::Saved>(batch)) answers.push_back(batch);
+    return losing && carries<msg::Save>(batch);
+  });
+  ASSERT_TRUE(story.write(writer, 2));
+  ASSERT_EQ(answers.size(), quorum);
+  losing = true;
+  const Pending<Answer> write = story.begin(story.attach(writer).write(Story::word, 3));
+  Machine& host = story.host(writer);
+  for (Duration delay{}; delay < Story::lease; delay += 10ms) {
+    for (const Batch& batch : answers) host.later(delay, [&host, batch] { host.input().receive(batch); });
+  }
+  story.wait(5ms);
+  story.lose_nothing();
+  EXPECT_EQ(story.outcome(write, Story::lease), Outcome::ok);
+}
+
 }  // namespace
 }  // namespace fdsm::sim

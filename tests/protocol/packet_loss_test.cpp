@@ -35,6 +35,19 @@ TEST(PacketLoss, HostThatLosesMostOfItsPacketsCostsTheOthersOneFailure) {
   }
 }
 
+// Its lease may be renewed once more before it knows of its loss. Seeds are tried until one has that luck.
+TEST(PacketLoss, AlsoIfItHearsNothingAfterALateRenewal) {
+  bool in_time = true;
+  for (std::uint64_t seed = 1; in_time && seed <= 1000; ++seed) {
+    Story story{7, seed};
+    const NodeId lossy = story.view().steward.node;
+    ASSERT_TRUE(story.store(story.map(lossy), 1));
+    story.fabric().conditions.lossy_hosts[lossy] = 80;
+    in_time = story.write(story.bystanders()[0], 2);
+  }
+  KNOWN_ISSUE("lossy-host-renewed-late", in_time);
+}
+
 // As with TCP that backs off: all arrives in order, in a burst now and then, and each renews its lease.
 Duration longest_write_beside_bursts(bool loses_datagrams) {
   Story story{7};

@@ -126,5 +126,28 @@ TEST(Spares, OneThatWasMissedDoesNotHoldUpKeepersThatFollowIt) {
   }
 }
 
+// The newcomer does not count yet, so the next reset needs all five, and that ends any attempt.
+TEST(Spares, TwoThatRestartDuringAReplacementEndNoAttempt) {
+  SpareStory story;
+  const std::vector<NodeId> keepers = story.keepers();
+  ASSERT_TRUE(story.store(*story.ranks[0], 7));
+  bool recorded = false;
+  story.lose([&](NodeId, NodeId, const Batch& batch) {
+    recorded = recorded || carries<msg::Accepted>(batch);
+    return carries<msg::Accepted>(batch);
+  });
+  story.cluster().retire(keepers[4]);
+  ASSERT_TRUE(story.wait_until([&] { return recorded; }, 20s));
+  story.wait(10ms);
+  for (const NodeId node : {keepers[2], keepers[3]}) {
+    story.host(node).crash();
+    story.host(node).start();
+  }
+  story.wait(10ms);
+  story.lose_nothing();
+  ASSERT_TRUE(story.becomes_whole(keepers[0]));
+  KNOWN_ISSUE("spares-restart-within-replacement", !story.ranks[0]->fenced());
+}
+
 }  // namespace
 }  // namespace fdsm::sim

@@ -99,3 +99,17 @@ So this is **still open**. Rounds that fail have made 8,000 to 50,000 dials, aga
 
 One host's relay used to count as a bridge, so four machines that really died then cost four more leases. Now four machines must have used or recommended a relay (`Cuts.OneHostsRelayDoesNotMakeASplit*`).
 The real split was not measured again. `Cuts.ASlowBridgeIsNotFloodedEither` is the simulated flood, and is expected to fail.
+
+## With shared packets
+
+The simulated bridge never recovered. Each batch for a relay, and each on a detour, took a packet of its own, however long the bridge's queue was. Among more than 64 hosts they now share packets as those for a courier do,
+at a pace that follows the hop's round trip. And late answers from four machines now count as a sign of overload, since the bridge reports its own too late for `link/split`.
+
+| 3,000 packets a second | longest queue | writers fenced |
+| --- | --- | --- |
+| Before | 10 to 12 s after 12 s, and growing | 28 of 96 |
+| Shared packets | 0.4 s | 30 of 96 |
+| Also the late answers: **kept**. These runs lasted 4 s | 0.5 s | 8 of 288 |
+
+`Cuts.ASlowBridgeIsNotFloodedEither` checks the queue and the writers. Leases still lapse while the bridge is being found, so it stays a known issue.
+A relayed batch may wait a third of a round trip for its packet, and longer behind a queue.

@@ -23,3 +23,6 @@ With the test's script, at 50, 60 and 70%, the longest wait fell from between 3.
 
 **Cost.** That host's own programs wait until it is mended, where they used to crawl, and it is replaced as a keeper. While a peer is late, a node sends about 120
 datagrams in each lease. If all hosts begin to lose many packets at once, some may stand aside until they hear that they are not alone.
+
+**Still open:** `lossy-host-renewed-late`. The host needs 0.8 s to learn of its loss. If it is renewed late in that time, and then hears too little to finish its saves, others wait a lease from there.
+With a lease of 1.5 s, 5 of 200 simulated runs had a wait of 2.0 to 2.2 s. Nothing was built for it.
