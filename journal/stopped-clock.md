@@ -62,4 +62,8 @@ The stamps do show such a stop. Ending every node that finds one would make each
 No rule can keep all stale work from being saved. A host may be frozen together with three keepers of another shard, and cut off with them from the rest. They wake in the state that they would be in if they had only been cut off,
 and then three healthy keepers must take the host's write in time. `StoppedClock.AHostThatIsFrozenAndCutOffWithThreeKeepers*` runs both histories.
 
+One more rule was built and taken out again. While any lease was in its second half, a node held back its saves and shipped operations until a witness had echoed a later batch.
+That kept a short stop's stale work off the disks (`StoppedClock.AShortStopThatOutlastsALease*`), though not out of its program. But a host that hears only in bursts is in that very state, and then needs two bursts for a save.
+Healthy hosts waited 2.35 s for it in `PacketLoss.HostThatHearsOnlyNowAndThen*`, which breaks their bound with sound clocks.
+
 Each rule has a planted bug. `client_stopped_clock` freezes a real node and its program, with a clock that a preloaded library sets back.

@@ -294,6 +294,29 @@ TEST(StoppedClock, AShortStopDoesEndTheProgramsOfAHostThatWasCutOffMeanwhile) {
   }
 }
 
+TEST(StoppedClock, AShortStopThatOutlastsALeaseHasNothingStaleSavedElsewhere) {
+  Story story{20, 1, 2};
+  const Address copy{PageId{story.cluster().layout().shard_pages()}, 0};
+  const NodeId host{19};
+  const std::vector<NodeId> keepers = story.keepers();
+  Process& program = story.map(host);
+  ASSERT_TRUE(story.write(keepers[0], ice));
+  ASSERT_EQ(story.load(program), ice);
+  ASSERT_EQ(story.outcome(program.write(copy, slush)), Outcome::ok);
+  story.wait(Story::lease);
+  story.lose([&](NodeId from, NodeId to, const Batch&) {
+    return (from == host || to == host) && std::ranges::count(keepers, from == host ? to : from) != 0;
+  });
+  const Pending<Answer> rewrite = story.begin(story.attach(keepers[0]).write(Story::word, water));
+  story.wait(Story::lease * 6 / 10);
+  freeze(story, host, [&] { ASSERT_EQ(story.outcome(rewrite, Story::lease / 2), Outcome::ok); });
+  ASSERT_EQ(story.load(program), ice);
+  EXPECT_NE(story.outcome(program.write(copy, ice)), Outcome::ok);
+  EXPECT_FALSE(program.alive());
+  const auto stale = [](std::uint64_t word) { return word == ice; };
+  KNOWN_ISSUE("clock-stands-still", story.cluster().witness().disks_with(copy, stale) == 0);
+}
+
 // They are in the same state either way. Without the standstill the copy is right, and three healthy keepers
 // must save it in time.
 TEST(StoppedClock, AHostThatIsFrozenAndCutOffWithThreeKeepersIsLikeOneThatIsOnlyCutOff) {
