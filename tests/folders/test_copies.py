@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import time
@@ -79,6 +80,22 @@ class CopyTest(UserTest):
 
 
 class Copies(CopyTest):
+    def test_one_whose_addresses_are_edited_does_not_join_the_original_where_both_list_a_host(self) -> None:
+        def edit(folder, heading: str = "") -> None:
+            before, _, after = (folder / "cluster.toml").read_text().rpartition("port = ")
+            (folder / "cluster.toml").write_text(heading + before + "port = " + re.sub(r"\d+", "9", after, count=1))
+
+        edit(self.branch)
+        start = FDSM, "cluster", "up", "--node", 1, "--dir"
+        self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.branch)
+        status, output = attempt(*start, self.branch)
+        self.assertEqual((status, "give `move` a new number" in output), (1, True), output)
+        edit(self.branch, "move = 7\n")
+        run(*start, self.branch)
+        run(FDSM, "cluster", "down", "--dir", self.branch)
+        edit(self.original)
+        run(*start, self.original)
+
     def test_one_node_of_a_copy_that_has_gone_on_does_not_change_the_original(self) -> None:
         with cluster(self.branch):
             self.fill(self.branch, "b")
