@@ -213,7 +213,11 @@ class Loader {
                          progress.of(static_cast<std::uint64_t>(sums[1]))));
     }
     for (const arrays::Array& array : *arrays) name(array);
-    if (rank_ == 0 && !job::break_locks(copy.manifest.broken_locks)) throw std::runtime_error{last_error()};
+    if (const auto& locks = copy.manifest.broken_locks; rank_ == 0 && !locks.empty()) {
+      const auto holder = Connection::attach(nullptr);
+      if (!holder || !job::hold_locks(*holder, locks) || !job::break_locks(*holder, locks))
+        throw std::runtime_error{last_error()};
+    }
     check(fdsm_checkpoint(dsm_, copy.step));
     if (speaks())
       tell(fmt::format("loaded step {} from the archive: {}", copy.step,

@@ -53,7 +53,11 @@ class Loader {
     const Block found = record_.block.now;
     FDSM_TRY(close_block());
     // Others could write, and create arrays, until now.
-    if (const Result<> known = check_names().and_then([&] { return find_step(); }); !known) {
+    const auto hold_locks = [&] {
+      return in_words(job::hold_locks(session_.connection(), plan_.broken_locks, timeout()));
+    };
+    if (const Result<> known = check_names().and_then([&] { return find_step(); }).and_then(hold_locks);
+        !known) {
       FDSM_TRY(change(job::CancelLoad{seen(), found}));
       return tl::unexpected{known.error()};
     }
@@ -183,8 +187,7 @@ class Loader {
     FDSM_TRY(copied);
     FDSM_TRY(check_copy(*copied));
     FDSM_TRY(dump::fill_with_zeros(cluster, plan_.erase, std::ref(progress)));
-    const std::string socket = ClusterFolder{options_.dir}.socket(session_.connection().node());
-    FDSM_TRY(in_words(job::break_locks(plan_.broken_locks, socket.c_str(), timeout())));
+    FDSM_TRY(in_words(job::break_locks(session_.connection(), plan_.broken_locks, timeout())));
     FDSM_TRY(name_arrays());
     // A new array may have found the annex of an opening that was cut short.
     FDSM_TRY(untile(now_, session_));

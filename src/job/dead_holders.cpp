@@ -27,6 +27,12 @@ Tried<std::vector<std::uint32_t>> read_tables(Connection& connection, std::uint6
   return broken;
 }
 
+void give_locks_back(Connection& holder, std::span<const std::uint32_t> locks, Timeout timeout) {
+  for (const std::uint32_t id : locks) {
+    if (!ask(holder, call::Unlock{.name = {LockSpace::program, id}, .unused = true}, timeout)) return;
+  }
+}
+
 }  // namespace
 
 Tried<std::vector<std::uint32_t>> broken_locks_in(Connection& connection, std::uint64_t shard, Pin pin,
@@ -42,18 +48,22 @@ Tried<std::set<std::uint32_t>> broken_locks(Connection& connection, Pin pin, std
   });
 }
 
-Tried<> break_locks(std::span<const std::uint32_t> locks, const char* socket, Timeout timeout) {
-  for (const std::uint32_t id : locks) {
-    const LockName name{LockSpace::program, id};
-    // The second holder gets it only once the first one's death is saved.
-    for (const bool dies : {true, false}) {
-      Outcome failure{};
-      const auto holder = Connection::attach(socket, &failure);
-      if (!holder) return tl::unexpected{failure};
-      JOB_TRY(ask(*holder, call::Lock{name}, timeout));
-      if (!dies) JOB_TRY(ask(*holder, call::Unlock{.name = name, .unused = true}, timeout));
-    }
+Tried<> hold_locks(Connection& holder, std::span<const std::uint32_t> locks, Timeout timeout) {
+  for (std::size_t held = 0; held < locks.size(); ++held) {
+    const auto taken = ask(holder, call::Lock{{LockSpace::program, locks[held]}}, timeout);
+    if (taken) continue;
+    if (!holder.usable()) return tl::unexpected{taken.error()};
+    give_locks_back(holder, locks.first(held), timeout);
+    return refuse(
+        "lock " + std::to_string(locks[held]) +
+        " must be marked as having lost its holder, and a program holds it, or the cluster is out of reach");
   }
+  return {};
+}
+
+Tried<> break_locks(Connection& holder, std::span<const std::uint32_t> locks, Timeout timeout) {
+  for (const std::uint32_t id : locks)
+    JOB_TRY(ask(holder, call::Unlock{.name = {LockSpace::program, id}, .broken = true}, timeout));
   return {};
 }
 

@@ -15,8 +15,11 @@ namespace fdsm::job {
 /// Those of all shards. With no pin: as they stand, and so also those that are held now.
 [[nodiscard]] Tried<std::set<std::uint32_t>> broken_locks(Connection& connection, Pin pin,
                                                           std::uint32_t changes, Timeout timeout);
-/// Returns once their next holders are sure to be told of a death. `socket` is as for Connection::attach().
-[[nodiscard]] Tried<> break_locks(std::span<const std::uint32_t> locks, const char* socket = nullptr,
+/// Takes all of them, or after a failure none.
+[[nodiscard]] Tried<> hold_locks(Connection& holder, std::span<const std::uint32_t> locks,
+                                 Timeout timeout = {});
+/// Returns once their next holders are sure to be told of a death.
+[[nodiscard]] Tried<> break_locks(Connection& holder, std::span<const std::uint32_t> locks,
                                   Timeout timeout = {});
 
 }  // namespace fdsm::job

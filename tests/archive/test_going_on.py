@@ -362,6 +362,20 @@ class Loads(GoingOnTest):
                 output = self.assert_adds(1, folder, 1, archive=False, AT_THE_END=take)
             self.assertEqual(steps("repairs", output), broken, image)
 
+    def test_an_image_changes_nothing_while_a_program_holds_one_of_those(self):
+        with cluster(self.folder / "first", 5, "4M") as folder:
+            for lock in 7, 8:
+                self.outsider(folder, f"with block.lock({lock}): os._exit(1)")
+            run(FDSM, "dump", "--dir", folder, "image")
+            self.outsider(folder, "with block.lock(7, lambda: 0): block.fetch_add(0, 5)")
+            hold = "import time\nwith block.lock(8, lambda: 0): print('held', flush=True); time.sleep(600)"
+            with python_on(folder, 2, hold) as holder:
+                holder.await_line("held")
+                load = FDSM, "load", "--dir", folder, "--timeout", "8s", "image"
+                self.assertEqual(attempt(*load)[0], 1)
+            use = "with block.lock(7): print(block.fetch_add(0, 1))"
+            self.assertEqual(self.outsider(folder, use), (0, "5\n"))
+
     def test_a_cluster_in_memory_is_replaced_by_one_in_memory(self):
         self.assert_adds(1, "first", 1, "--durability", "memory")
         self.assert_adds(2, "first", 2, "--continue")

@@ -83,7 +83,7 @@ class Copies(CopyTest):
     def test_one_whose_addresses_are_edited_does_not_join_the_original_where_both_list_a_host(self) -> None:
         def edit(folder, heading: str = "") -> None:
             before, _, after = (folder / "cluster.toml").read_text().rpartition("port = ")
-            (folder / "cluster.toml").write_text(heading + before + "port = " + re.sub(r"\d+", "9", after, count=1))
+            (folder / "cluster.toml").write_text(heading + before + re.sub(r"^\d+", "port = 9", after))
 
         edit(self.branch)
         start = FDSM, "cluster", "up", "--node", 1, "--dir"
