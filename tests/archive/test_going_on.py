@@ -718,6 +718,14 @@ class Inputs(GoingOnTest):
         self.sweep(1, 2, 1)
         self.assert_turned_away("several runs", "run", 2, **self.start(1, 1))
 
+    def test_so_should_one_whose_input_only_a_wrapper_reads(self):
+        Path("adder.py").write_text(ADDER)
+        self.program = "sh", "-c", 'ADD=$(cat input) exec "$@"', "sh", *self.program
+        self.sweep(1, 2)
+        output = self.adder("run", 1, **self.start(1, 2)).finish()[1]
+        with known_issue("alike-runs-refuse-requeue"):
+            self.assertNotIn("several runs", output)
+
 
 class Open(OnHosts):
     def test_blank_hosts_that_share_nothing_with_the_last_do_not_start_over(self):
