@@ -190,6 +190,7 @@ int restore_alone(Attachment& self, OpenCall& call, Timeout timeout) {
     step = restored.value_or(0);
     return restored ? int{FDSM_OK} : raw(restored.error());
   });
+  if (code == FDSM_OK) lone_checkpoint::note_restore();
   if (code == FDSM_OK) put_back(self, call, step);
   return code;
 }

@@ -202,6 +202,14 @@ class Buffers(ModelTest):
             file.flush()
             assert list(table.col("x")) == [1, 2, 3, 4, 5, 6]
             """))
+        self.remove("died")
+        self.job(python("""
+            import tables
+            step = block.restore(); table = tables.open_file("out", "a").root.steps
+            rows = table.iterrows(step, 6)
+            count_to_six(step, lambda x: (next(rows).__setitem__("x", 7), rows.update()))
+            assert list(table.col("x")) == [7] * 6
+            """), "--fresh")
 
     def test_a_static_fortran_runtime_is_flushed(self):
         self.job(self.build("model.f90", FORTRAN_LOG, "-static-libgfortran"))

@@ -139,6 +139,29 @@ class Cuts(ModelTest):
         self.assertEqual(files_after("restarted", ((), 0)), whole)
         self.assertEqual(files_after("continued", (("--max-restarts", 0), 137), (("--continue",), 0)), whole)
 
+    def test_so_are_those_of_two_logs_in_turn_wherever_the_kills_come(self):
+        (self.folder / "shim.c").write_text("""
+            int raise(int), unlinkat(int, const char*, int);
+            char *getenv(const char*), *strstr(const char*, const char*);
+            int unlink(const char* path) {
+              const int result = unlinkat(-100, path, 0);
+              return strstr(path, "old/a.1") && *getenv("FDSM_ATTEMPT") == '2' ? raise(9) : result;
+            }""")
+        run("cc", "-shared", "-fPIC", "shim.c", "-o", "shim.so", cwd=self.folder)
+        self.assertIn("2 restarts", self.job(("env", "LD_PRELOAD=./shim.so", *python("""
+            logs = "old/a", "old/b"
+            for log in logs:
+                block.keep_file(log)
+            for step in range(block.restore() + 1, 5):
+                for old, new in (".2", ".3"), (".1", ".2"), ("", ".1"):
+                    for log in logs:
+                        old or append(log, str(step))
+                        (step, log + old) == (4, "old/b") and die_once()
+                        os.path.exists(log + old) and os.rename(log + old, log + new), append(log, "")
+                block.checkpoint(step)
+            """))))
+        self.assertEqual([self.text(f"old/{log}.{n}") for log in "ab" for n in "123"], list("432432"))
+
     def test_so_is_that_of_a_log_which_was_missing_at_the_checkpoint_or_is_kept_since(self):
         self.job(python("""
             def write(step):
@@ -156,7 +179,7 @@ class Cuts(ModelTest):
             append("log", str(step)), step == 2 and die_once()
             block.checkpoint(step), os.rename("log", f"part{step}")
             """)
-        self.job(code), self.job(code, "--resume")
+        self.job(code), self.job(("false",), "--resume", status=1), self.job(code, "--resume")
         self.assertEqual((self.text("part1"), self.text("part2")), ("1", "2"))
 
     def test_an_empty_logs_rotation_that_cannot_be_taken_back_is_refused_until_its_note_has_gone(self):

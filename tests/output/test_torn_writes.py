@@ -371,7 +371,7 @@ class TornWrites(ModelTest):
     def test_outside_a_job_a_file_goes_back_to_its_writers_checkpoint_unless_another_has_come(self):
         model = python("""
             import h5py, subprocess
-            step = block.restore(); file = h5py.File("out/x", "a")
+            step = block.restore(); block.checkpoint(step); file = h5py.File("out/x", "a")
             print(file.require_dataset("x", 99999, int, data=[1] * 99999)[0], flush=True)
             block.checkpoint(step + 1); file["x"][:] = [step + 2] * 99999
             if step == 1:

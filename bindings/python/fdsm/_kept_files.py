@@ -43,7 +43,7 @@ def _classes(**names: str) -> tuple[type, ...]:
     return tuple(kind for kind in found if kind is not None)
 
 
-def _tracked(is_wanted: Callable[[type], bool]) -> Iterator[Any]:
+def tracked(is_wanted: Callable[[type], bool]) -> Iterator[Any]:
     """Give it a built-in, and hand the result straight to list(), so that no other thread runs in between.
 
     The collector also lists tuples that are being built, which must have no second reference when they grow.
@@ -76,7 +76,7 @@ def _local_variables() -> list[object]:
 def _within_reach() -> list[object]:
     """The collector does not list what gc.freeze() has set apart, and nothing can put that back as it was."""
     found: dict[int, object] = {}
-    things = list(_tracked(partial(operator.is_not, tuple))) + [sys.modules] + _local_variables()
+    things = list(tracked(partial(operator.is_not, tuple))) + [sys.modules] + _local_variables()
     while new := {id(thing): thing for thing in things if id(thing) not in found and gc.is_tracked(thing)}:
         found.update(new)
         things = gc.get_referents(*new.values())
@@ -117,7 +117,7 @@ class KeptFiles:
             return
         # A new wrapper may be put round an old file at any time. The slower search is not needed for that.
         frozen = gc.get_freeze_count()
-        things = list(_tracked(_is_stream)) if frozen == self._frozen else _within_reach()
+        things = list(tracked(_is_stream)) if frozen == self._frozen else _within_reach()
         self._streams.update(_file_objects(things))
         self._frozen = frozen
         streams = [one for one in list(self._streams) if _descriptor(one) in paths and one.writable()]

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the clients. The release has it too.
 
-**How it showed.** After a clean stop, the rows from `row.append()` were missing, with status 0.
+**How it showed.** After a clean stop, the rows from `row.append()` were missing, with status 0. A tester of the first fix found the same for `row.update()`.
 
 **Cause.** They had not reached HDF5, which is what a checkpoint flushed.
 
@@ -10,4 +10,4 @@
 
 **Test.** `output.buffers`, `test_rows_that_pytables_holds_*`.
 
-**Cost.** One look at each open node for each checkpoint.
+**Cost.** While such a file is open for writing, each checkpoint searches the collector's objects for rows.

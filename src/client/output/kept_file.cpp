@@ -74,10 +74,12 @@ enum class Past : std::uint8_t {
 };
 
 Past past_of(const FileNote& note, const Attachment& self, const job::JobRecord& job) {
-  if (note.restore[0] != cluster_of(self)) return Past::unknown;
+  const bool is_same_job = note.job == static_cast<std::uint32_t>(job.job_id);
   if (!job.active()) return Past::ended;
+  if (note.restore[0] != cluster_of(self)) return is_same_job ? Past::unknown : Past::ended;
   if (is_of_this_run(note, self, job)) return note.restore[1] != job.attempt ? Past::failed : Past::ended;
-  if (job.previous_state == job::State::finished) return Past::ended;
+  const bool is_of_last_run = note.restore[1] + job.attempts == job.attempt;
+  if (job.previous_state == job::State::finished || !(is_same_job || is_of_last_run)) return Past::ended;
   return job.previous_status == job::stopped_status ? Past::stopped : Past::failed;
 }
 
@@ -162,9 +164,7 @@ Result<> KeptFile::bring_back(const std::filesystem::path& rotated, bool in_doub
   if (file->end().length != 0) FDSM_TRY(set_tail_aside(*file, path_, 0, in_doubt));
   FDSM_TRY(file->replace_tail(0, ""));
   FDSM_TRY(old->copy_tail(0, path_));
-  FDSM_TRY(file->replace_tail(old->end().length, *header));
-  if (::unlink(rotated.c_str()) == 0 && sync_name(rotated)) return {};
-  return fail_errno("cannot remove " + rotated.string());
+  return file->replace_tail(old->end().length, *header);
 }
 
 Checked<void> KeptFile::begin_attempt(Attachment& self, const job::JobRecord& job) {
@@ -197,6 +197,7 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         const std::array<std::uint64_t, 3> restore{cluster_of(self), job.attempt, job.restore};
         const bool same_run = is_of_this_run(noted, self, job);
         const Past past = past_of(noted, self, job);
+        noted.job = static_cast<std::uint32_t>(job.job_id);
         if (std::exchange(noted.restore, restore) == restore) return {};
         auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
         ARRAYS_TRY(file);
@@ -227,9 +228,11 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
                                 end.inode != file->end().inode && rotations::mark_of(path_) == mark;
         const bool repeats = past == Past::failed || past == Past::stopped || file_id_ != 0;
         const bool was_rotated = (was_kept || was_kept_since) && rotations::has_any_since(path_, mark);
+        Checked<bool> is_back = !was_rotated;
         if (was_rotated && repeats) {
-          ARRAYS_TRY(or_refusal(rotations::take_back(
-              path_, mark, [&](const auto& rotated) { return bring_back(rotated, !same_run); })));
+          is_back = or_refusal(rotations::take_back(
+              path_, mark, [&](const auto& rotated) { return bring_back(rotated, !same_run); }));
+          ARRAYS_TRY(is_back);
           ARRAYS_TRY(or_refusal(file->reopen()));
         }
         const bool is_known = !is_new || !records->empty();
@@ -240,7 +243,7 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         // Nobody has chosen to go on without it, and the repeated step may rotate a new one onto the saved
         // text.
         if ((was_kept && past == Past::failed && (!*fits || is_another)) ||
-            (was_rotated && past != Past::ended && rotations::has_any_since(path_, mark))) {
+            (!*is_back && past != Past::ended)) {
           return arrays::refuse(
               path_.string() +
               " has been rotated, removed or replaced since the checkpoint, so steps would be "

@@ -35,7 +35,7 @@ class KeptFile {
   [[nodiscard]] Result<bool> cut(const AppendedFile& file, std::uint64_t length, bool in_doubt) const;
   /// The same for one of which nothing is to go. Returns its end.
   [[nodiscard]] Result<FileEnd> adopt(const AppendedFile& file) const;
-  /// Gives it the text of that file, which it was before a rotation, and removes that.
+  /// Gives it the text of that file, which it was before a rotation.
   [[nodiscard]] Result<> bring_back(const std::filesystem::path& rotated, bool in_doubt) const;
   /// What a compressor of this process has written, and will not write again.
   [[nodiscard]] Result<std::string> own_gzip_header(const AppendedFile& file) const;

@@ -8,6 +8,8 @@ namespace fdsm::lone_checkpoint {
 namespace {
 
 constinit std::atomic<std::uint64_t> last{0};
+constinit std::atomic<std::uint64_t> restored{0};
+constinit std::atomic<std::int64_t> restored_at{0};
 [[maybe_unused]] const bool ends_in_children = run_in_children([] { last = 0; });
 
 std::uint64_t name_of(const NodeLink& link, std::uint32_t checkpoint) {
@@ -23,7 +25,13 @@ void note(NodeLink& link) {
 
 std::uint64_t own() { return last; }
 
-bool is_last(std::uint64_t name) {
+void note_restore() {
+  restored = own();
+  restored_at = std::chrono::nanoseconds{std::chrono::system_clock::now().time_since_epoch()}.count();
+}
+
+bool is_last(std::uint64_t name, std::int64_t written_at) {
+  if (name == restored && written_at < restored_at) return true;
   bool found = false;
   Listing::visit_all([&](Attachment& handle) {
     const auto record = job::read_record(*handle.link);

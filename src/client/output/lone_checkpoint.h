@@ -13,9 +13,11 @@ namespace fdsm::lone_checkpoint {
 
 /// After a checkpoint or restore outside a job.
 void note(NodeLink& link);
+/// After that, for a restore.
+void note_restore();
 /// Zero if this process has made neither.
 [[nodiscard]] std::uint64_t own();
-/// False also if no handle of the process can tell.
-[[nodiscard]] bool is_last(std::uint64_t name);
+/// Or it was when this process restored, after the last write, in nanoseconds. False if no handle can tell.
+[[nodiscard]] bool is_last(std::uint64_t name, std::int64_t written_at);
 
 }  // namespace fdsm::lone_checkpoint

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <ranges>
 
 #include "client/connection/process.h"
 #include "client/interpose/interposed.h"
@@ -23,8 +24,12 @@ constexpr const char* ending = ".fdsm-moves";
 
 /// The stored form. Each follows its two paths, so that the list is read from its end.
 struct Move {
+  enum class Stage : std::uint32_t { made, copied_back, taken_back };  // NOLINT(performance-enum-size)
+
   std::array<char, 8> format{'f', 'd', 'm', 'o', 'v', 'e', '1', '\n'};
-  std::uint64_t mark = 0;   ///< Zero for an older file, which has made way for the next move.
+  std::uint64_t mark = 0;
+  std::uint32_t is_kept = 0;  ///< Or else an older file has made way.
+  Stage stage = Stage::made;
   std::uint64_t inode = 0;  ///< Zero at the start of a list.
   std::uint64_t length = 0;
   std::uint32_t from_bytes = 0;
@@ -38,7 +43,7 @@ struct Move {
   }
 };
 
-/// The last renamings, of which each has freed the name that the next has taken.
+/// The last other renamings, of which each has freed the name that the next has taken.
 struct Chain {
   std::array<char, 128 << 10> text;
   std::size_t bytes;
@@ -87,6 +92,27 @@ int rotate(std::string_view kept, std::span<const std::string_view> note, const 
   return result;
 }
 
+/// As from log.1 to log.2, or run.1.txt to run.2.txt. That is noted at once, as a kill may come before the
+/// rest.
+const KeptPath* renumbered_copy_of(std::string_view from, std::string_view to) {
+  const auto letters = std::views::filter([](char one) { return one < '0' || one > '9'; });
+  if (!std::ranges::equal(from | letters, to | letters)) return nullptr;
+  const auto name_in = [](std::string_view path) { return path.substr(path.rfind('/') + 1); };
+  const KeptPath* closest = nullptr;
+  std::ignore = KeptPath::find([&](const KeptPath& kept) {
+    const std::string_view name = name_in(kept.path().native());
+    const std::string_view stem = name.substr(0, name.rfind('.'));
+    if (name_in(from).starts_with(stem) &&
+        name_in(from).find(name.substr(stem.size()), stem.size()) != std::string_view::npos &&
+        (closest == nullptr ||
+         std::pair{from.starts_with(kept.path().native()), name.size()} >
+             std::pair{from.starts_with(closest->path().native()), name_in(closest->path().native()).size()}))
+      closest = &kept;
+    return false;
+  });
+  return closest;
+}
+
 int rename_with(int from_folder, const char* from_name, int to_folder, const char* to_name, unsigned flags) {
   const auto rename = [&] { return plain_rename(from_folder, from_name, to_folder, to_name, flags); };
   struct stat file{};
@@ -99,12 +125,15 @@ int rename_with(int from_folder, const char* from_name, int to_folder, const cha
   const std::string_view to = resolve(to_folder, to_name, room[1]);
   const bool is_kept =
       KeptPath::find([&](const KeptPath& kept) { return kept.path().native() == from; }) != nullptr;
-  const Move move{.mark = is_kept ? random_name() : 0,
+  const Move move{.mark = random_name(),
+                  .is_kept = is_kept ? 1U : 0U,
                   .inode = file.st_ino,
                   .length = static_cast<std::uint64_t>(file.st_size),
                   .from_bytes = static_cast<std::uint32_t>(from.size()),
                   .to_bytes = static_cast<std::uint32_t>(to.size())};
 
+  if (const KeptPath* const kept = is_kept ? nullptr : renumbered_copy_of(from, to))
+    return rotate(kept->path().native(), std::array{from, to, stored(move)}, rename);
   const bool has_chain = !is_chain_in_use.test_and_set();
   const AtExit released{[&] {
     if (has_chain) is_chain_in_use.clear();
@@ -132,8 +161,8 @@ Fd open_list(const fs::path& kept) {
 }
 
 /// And where it ends. A kill may have left a part of one more, which has not been made.
-std::pair<Move, std::uint64_t> last_in(const Fd& list) {
-  const std::uint64_t length = length_of(list.get());
+std::pair<Move, std::uint64_t> last_in(const Fd& list, std::uint64_t before = UINT64_MAX) {
+  const std::uint64_t length = std::min(before, length_of(list.get()));
   const std::uint64_t from = length - std::min<std::uint64_t>(length, 4 * sizeof(Path));
   const auto tail = read_at(list.get(), from, length - from);
   if (!tail || tail->size() < sizeof(Move)) return {};
@@ -162,28 +191,37 @@ std::uint64_t mark_of(const fs::path& kept) {
 
 bool has_any_since(const fs::path& kept, std::uint64_t mark) {
   const Move last = last_in(open_list(kept)).first;
-  return last.inode != 0 && (last.mark == 0 || last.mark != mark);
+  return last.inode != 0 && last.mark != mark;
 }
 
-Result<> take_back(const fs::path& kept, std::uint64_t mark, const BringBack& bring_back) {
+// A kill may come anywhere in this, and the next restore goes on from there.
+Result<bool> take_back(const fs::path& kept, std::uint64_t mark, const BringBack& bring_back) {
   const Fd list = open_list(kept);
-  while (has_any_since(kept, mark)) {
-    const auto [last, end] = last_in(list);
-    const auto paths = read_at(list.get(), end - last.bytes(), std::min(last.bytes(), end));
+  for (std::uint64_t before = UINT64_MAX;;) {
+    auto [last, end] = last_in(list, before);
+    if (last.inode == 0 || last.mark == mark) return true;
+    before = end - std::min(last.bytes(), end);
+    const auto paths = read_at(list.get(), before, end - before);
     if (!paths || paths->size() != last.bytes()) return fail("cannot read " + beside(kept, ending).string());
     const std::string from = paths->substr(0, last.from_bytes);
     const std::string to = paths->substr(last.from_bytes, last.to_bytes);
-    const bool is_away = last.lies_at(to) && !last.lies_at(from);
-    if (last.mark != 0) {
-      if (from != kept || !(is_away || last.lies_at(from))) return {};
-      if (is_away) FDSM_TRY(bring_back(to));
-    } else if (is_away && ::access(from.c_str(), F_OK) != 0) {
-      FDSM_TRY(rotations::move(to, from));
+    const auto is_away = [&, move = last] { return move.lies_at(to) && !move.lies_at(from); };
+    auto note = [&, move = last, at = end - sizeof(Move)](Move::Stage stage) mutable {
+      move.stage = stage;
+      const bool done = write_at(list.get(), at, stored(move)) && ::fdatasync(list.get()) == 0;
+      return done ? Result<>{} : fail_errno("cannot write " + beside(kept, ending).string());
+    };
+    if (last.stage == Move::Stage::taken_back) continue;
+    if (last.is_kept == 0) {
+      if (is_away() && ::access(from.c_str(), F_OK) != 0) FDSM_TRY(rotations::move(to, from));
+    } else if (last.stage == Move::Stage::made) {
+      if (from != kept || !(is_away() || last.lies_at(from))) return false;
+      if (is_away()) FDSM_TRY(bring_back(to).and_then([&] { return note(Move::Stage::copied_back); }));
     }
-    if (::ftruncate(list.get(), static_cast<off_t>(end - last.bytes())) != 0 || ::fdatasync(list.get()) != 0)
-      return fail_errno("cannot write " + beside(kept, ending).string());
+    if (last.is_kept != 0 && from == kept && is_away() && (::unlink(to.c_str()) != 0 || !sync_name(to)))
+      return fail_errno("cannot remove " + to);
+    FDSM_TRY(note(Move::Stage::taken_back));
   }
-  return {};
 }
 
 Result<> forget(const fs::path& kept) {

@@ -16,11 +16,11 @@ void watch();
 [[nodiscard]] std::uint64_t mark_of(const std::filesystem::path& kept);
 [[nodiscard]] bool has_any_since(const std::filesystem::path& kept, std::uint64_t mark);
 
-/// Puts that file in the place of the kept one.
+/// Moves or copies that file to the place of the kept one.
 using BringBack = std::function<Result<>(const std::filesystem::path& rotated)>;
-/// The latest first, with the older files that had made way. It stops at one that is not where it was put.
-[[nodiscard]] Result<> take_back(const std::filesystem::path& kept, std::uint64_t mark,
-                                 const BringBack& bring_back);
+/// The latest first, with the older files that had made way. False if one is not where it was put.
+[[nodiscard]] Result<bool> take_back(const std::filesystem::path& kept, std::uint64_t mark,
+                                     const BringBack& bring_back);
 /// None of those so far will be taken back, and the mark changes.
 [[nodiscard]] Result<> forget(const std::filesystem::path& kept);
 /// One that is not noted. It is durable.

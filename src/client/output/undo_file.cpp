@@ -270,7 +270,9 @@ Result<> UndoFile::recover(int descriptor) {
   if (head && head->format == Head{}.format && (length_of(descriptor) != 0 || head->length_after == 0)) {
     const auto pieces = undo.read_pieces();
     FDSM_TRY(pieces);
-    const bool is_outdated = head->lone_checkpoint != 0 && !lone_checkpoint::is_last(head->lone_checkpoint);
+    const std::int64_t written_at = nanoseconds_of(status_behind(undo.own_.get()).st_mtim);
+    const bool is_outdated =
+        head->lone_checkpoint != 0 && !lone_checkpoint::is_last(head->lone_checkpoint, written_at);
     if (is_outdated || !undo.is_as_left(*pieces)) {
       const std::string unused = undo.path_.string() + "-unused";
       if (pieces->empty()) return ::unlink(undo.path_.c_str()), Result<>{};
@@ -279,6 +281,8 @@ Result<> UndoFile::recover(int descriptor) {
                       : " has changed since its writer was killed",
           ", so its last writes are not undone. If it is the same file, and damaged, copy " + unused +
               " to " + undo.path_.string());
+      undo.head_.lone_checkpoint = 0;
+      if (is_outdated) std::ignore = write_at(undo.own_.get(), 0, stored(undo.head_));
       return ::rename(undo.path_.c_str(), unused.c_str()) == 0 ? Result<>{}
                                                                : fail_errno("cannot write " + unused);
     }
