@@ -18,8 +18,6 @@ class CopyOfView(np.ndarray):  # type: ignore[type-arg]
 
     def __getitem__(self, index: Any) -> Any:
         part = np.asarray(self)[index]
-        if isinstance(part, np.void):
-            return super().__getitem__(index)
         return part.view(CopyOfView) if isinstance(part, np.ndarray) and not part.flags.writeable else part
 
     def __setitem__(self, index: Any, value: Any) -> None:
@@ -63,10 +61,6 @@ def _read_only(copy: NDArray[Any]) -> NDArray[Any]:
     return copy.view(CopyOfView) if type(copy) is np.ndarray else copy
 
 
-def _read_only_record(copy: NDArray[Any]) -> Any:
-    return _read_only(copy)[()]
-
-
 def guard_copies() -> None:
     earlier = getattr(ForkingPickler, "reducer_override", lambda *_: NotImplemented)
 
@@ -75,9 +69,6 @@ def guard_copies() -> None:
             lies_in_block(value) if value.flags.writeable else isinstance(value, CopyOfView)
         ):
             return _read_only, (value.copy(order="K"),)
-        if isinstance(value, np.void) and isinstance(value.base, np.ndarray):
-            if lies_in_block(value.base) or isinstance(value.base, CopyOfView) and not value.flags.writeable:
-                return _read_only_record, (np.array(value).copy(),)
         return earlier(pickler, value)
 
     # Unlike ForkingPickler.register, this sees subclasses.
