@@ -4,7 +4,7 @@ import shutil
 import unittest
 
 from models import ModelTest, python
-from user import FDSM, Background, cluster, run
+from user import FDSM, Background, cluster, run, socket_of
 
 ONE_STEP = python("""
     block.keep_file("out/log"); step = block.restore()
@@ -181,6 +181,29 @@ class Cuts(ModelTest):
             """)
         self.job(code), self.job(("false",), "--resume", status=1), self.job(code, "--resume")
         self.assertEqual((self.text("part1"), self.text("part2")), ("1", "2"))
+
+    def test_outside_a_job_a_rotation_stays_unless_a_kill_has_followed(self):
+        model = python("""
+            block.keep_file("log"); step = block.restore() + 1
+            append("log", str(step)), block.checkpoint(step), os.rename("log", f"part{step}")
+            step == 2 and die_once()
+            """)
+        with cluster(self.folder / "c", 5):
+            alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}", *model
+            output = run("sh", "-c", '"$@"; "$@"; ! "$@"', "sh", *alone, cwd=self.folder)
+        self.assertIn("has been rotated", output)
+        self.assertEqual((self.text("part1"), self.text("part2")), ("1", "2"))
+
+    def test_a_failed_jobs_folder_is_copied_while_its_rotated_log_is_empty(self):
+        code = python("""
+            block.keep_file("out/log")
+            if block.restore() == 0:
+                append("out/log", "1"), os.rename("out/log", "out/part"), append("out/log", "")
+                block.checkpoint(1)
+            append("out/log", "2"), die_once()
+            """)
+        self.job(code, "--max-restarts", 0, status=137), self.move_output(), self.job(code, "--continue")
+        self.assertEqual(self.text("new/log"), "2")
 
     def test_an_empty_logs_rotation_that_cannot_be_taken_back_is_refused_until_its_note_has_gone(self):
         for rotate in "os.system('mv log part')", "os.rename('log', 'x'), os.system('mv x part')":

@@ -4,7 +4,7 @@ import unittest
 
 from known_issue import known_issue
 from models import ModelTest, python
-from user import run
+from user import attempt, run
 
 
 class KnownIssues(ModelTest):
@@ -43,6 +43,20 @@ class KnownIssues(ModelTest):
             """))
         with known_issue("hdf5-killed-in-a-write"):
             self.assertIn("it has 7", output)
+
+    def test_a_job_restarts_whose_log_has_been_rotated_past_its_last_backup(self):
+        model = python("""
+            block.keep_file("log")
+            if block.restore() == 0:
+                append("log", "1"), block.checkpoint(1)
+            for step in "23":
+                os.rename("log", "log.1"), append("log", step)
+            die_once()
+            """)
+        status, output = attempt(*self.launcher(), *model, cwd=self.folder)
+        self.assertTrue(status == 0 or "has been rotated" in output, output)
+        with known_issue("few-backups-end-job"):
+            self.assertEqual(status, 0, output)
 
     def test_a_log_that_a_slow_pipeline_writes_has_each_step_once_or_is_refused(self):
         model = python("block.keep_file('log'); count_to_six(block.restore(), lambda x: print(x, flush=1))")

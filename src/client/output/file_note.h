@@ -24,7 +24,7 @@ struct FileNote {
   std::uint64_t first_step = 0;  ///< Of the last checkpoint at that time.
   std::array<std::uint64_t, 3> restore{};
   std::uint32_t was_cut = 0;  ///< By that restore.
-  std::uint32_t job = 0;      ///< The lower half of its job's id.
+  std::uint32_t job = 0;      ///< The lower half of its job's id, or zero.
 
   void begin_at(const FileEnd& end, const FileEnd& as_found) {
     first = end;

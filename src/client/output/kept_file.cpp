@@ -70,12 +70,12 @@ enum class Past : std::uint8_t {
   ended,    ///< Their program or job has ended well, and may have put the file away.
   stopped,  ///< As `failed`, but its user has had the file since.
   failed,
-  unknown,  ///< They ran on another cluster.
+  unknown,  ///< They ran on another cluster, or outside a job.
 };
 
 Past past_of(const FileNote& note, const Attachment& self, const job::JobRecord& job) {
   const bool is_same_job = note.job == static_cast<std::uint32_t>(job.job_id);
-  if (!job.active()) return Past::ended;
+  if (!job.active()) return note.job == 0 ? Past::unknown : Past::ended;
   if (note.restore[0] != cluster_of(self)) return is_same_job ? Past::unknown : Past::ended;
   if (is_of_this_run(note, self, job)) return note.restore[1] != job.attempt ? Past::failed : Past::ended;
   const bool is_of_last_run = note.restore[1] + job.attempts == job.attempt;
@@ -197,7 +197,7 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         const std::array<std::uint64_t, 3> restore{cluster_of(self), job.attempt, job.restore};
         const bool same_run = is_of_this_run(noted, self, job);
         const Past past = past_of(noted, self, job);
-        noted.job = static_cast<std::uint32_t>(job.job_id);
+        noted.job = job.active() ? static_cast<std::uint32_t>(job.job_id) : 0;
         if (std::exchange(noted.restore, restore) == restore) return {};
         auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
         ARRAYS_TRY(file);

@@ -6,6 +6,8 @@
 
 #include "client/connection/process.h"
 #include "client/output/flushing.h"
+#include "client/output/rotations.h"
+#include "job/participant.h"
 
 namespace fdsm {
 namespace {
@@ -92,6 +94,9 @@ Result<> KeptPath::sync_all() {
   for (KeptPath* kept = newest; kept != nullptr; kept = kept->older_) {
     const auto file = AppendedFile::open(kept->path_, O_RDONLY);
     if (Result<> whole = file ? kept->sync(*file) : kept->check(); result) result = std::move(whole);
+    // Outside a job, nothing else says that the steps have ended well.
+    if (result && !job::Ticket::from_environment() && rotations::has_any_since(kept->path_, 0))
+      result = rotations::forget(kept->path_);
   }
   return result;
 }

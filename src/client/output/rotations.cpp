@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 using Path = std::array<char, PATH_MAX>;
 
 constexpr const char* ending = ".fdsm-moves";
+constexpr std::uint64_t folder_bits = UINT32_MAX;  ///< Of a mark.
 
 /// The stored form. Each follows its two paths, so that the list is read from its end.
 struct Move {
@@ -36,6 +37,7 @@ struct Move {
   std::uint32_t to_bytes = 0;
 
   [[nodiscard]] std::uint64_t bytes() const { return sizeof(Move) + from_bytes + to_bytes; }
+  [[nodiscard]] bool has(std::uint64_t other) const { return ((mark ^ other) & ~folder_bits) == 0; }
   [[nodiscard]] bool lies_at(const std::string& path) const {
     struct stat file{};
     return ::lstat(path.c_str(), &file) == 0 && file.st_ino == inode &&
@@ -183,15 +185,14 @@ void watch() {
 }
 
 std::uint64_t mark_of(const fs::path& kept) {
-  if (const std::uint64_t mark = last_in(open_list(kept)).first.mark) return mark;
   struct stat folder{};
   ::stat(kept.parent_path().c_str(), &folder);
-  return folder.st_ino;
+  return (last_in(open_list(kept)).first.mark & ~folder_bits) | (folder.st_ino & folder_bits);
 }
 
 bool has_any_since(const fs::path& kept, std::uint64_t mark) {
   const Move last = last_in(open_list(kept)).first;
-  return last.inode != 0 && last.mark != mark;
+  return last.inode != 0 && !last.has(mark);
 }
 
 // A kill may come anywhere in this, and the next restore goes on from there.
@@ -199,7 +200,7 @@ Result<bool> take_back(const fs::path& kept, std::uint64_t mark, const BringBack
   const Fd list = open_list(kept);
   for (std::uint64_t before = UINT64_MAX;;) {
     auto [last, end] = last_in(list, before);
-    if (last.inode == 0 || last.mark == mark) return true;
+    if (last.inode == 0 || last.has(mark)) return true;
     before = end - std::min(last.bytes(), end);
     const auto paths = read_at(list.get(), before, end - before);
     if (!paths || paths->size() != last.bytes()) return fail("cannot read " + beside(kept, ending).string());
