@@ -17,6 +17,7 @@ enum class FileUse : char {
   /// Opened for both, as Fortran does by default. It counts as written until it is `left_as_found`.
   either = 'e',
   left_as_found = 'l',
+  unseen = 'u',  ///< It runs a command, which may write any file.
 };
 
 }  // namespace fdsm::job

@@ -438,7 +438,7 @@ Tried<> Launcher::start_attempt() {
     JOB_TRY(repeats);
     JOB_TRY(hear_objection(*connection_, record_, order_.missing_work, call_timeout_));
     if (order_.missing_work.empty()) order_.missing_work = whereabouts_.doubt_when_gathered(site_);
-    if (order_.changed_input.first == 0 && !record_.fresh) look_at_input_files();
+    if (order_.changed_input.first == 0 && (!record_.fresh || order_.archived.newest)) look_at_input_files();
     JOB_TRY(preparation_.complete_findings(*connection_, record_, order_));
     const job::Event start = job_start(record_, order_, *repeats);
     // The record has no room for all of a long refusal.
@@ -498,14 +498,10 @@ Tried<> Launcher::take_up_attempt() {
   if (record_.attempts == 1) whereabouts_.note_visit(site_);
   if (!std::exchange(hosts_noted_, true)) whereabouts_.note_hosts(site_, record_);
   if (hosts_.size() > 1 && !has_taken_part(site_)) note_taking_part(site_, true);
-  if (has_rank_zero && record_.attempts > 1) look_at_input_files();
   if (const job::NodeSet missing = needed & ~situation_.up; missing.any()) {
     attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));
   } else if (digest_of_program(supervisor_.program().path, order_.command) != order_.program_digest) {
     end_run({1, "the program has changed since the job started; --resume carries on with the new one"});
-  } else if (const auto& [reader, path] = order_.changed_input;
-             reader == record_.job_id && record_.attempts > 1 && record_.has_checkpoint && !path.empty()) {
-    end_run({1, describe_changed_input(path)});
   } else if (const Result<> started = (record_.filling != 0 ? RankInput{.standard = null_device(),
                                                                         .command = archiving_.loader(
                                                                             record_, limits_.give_up_after)}

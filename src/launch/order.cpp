@@ -134,6 +134,13 @@ job::Tried<bool> has_objection(Connection& connection, const JobRecord& record, 
   });
 }
 
+std::string describe_changed_input(const std::string& path) {
+  return fmt::format(
+      "{} has changed since the job read it. Put it back, or give --continue if that does not matter. To "
+      "start over, give --fresh in a new submission, or another --dir",
+      path);
+}
+
 }  // namespace
 
 std::uint64_t digest_of(const std::vector<std::string>& command) {
@@ -162,13 +169,6 @@ bool is_same_run(const JobRecord& record, const Order& order) {
 
 bool asks_to_continue(const JobRecord& record, const Order& order) {
   return order.continues || order.resume || first_since_requeue(record, order) || is_own_job(record, order);
-}
-
-std::string describe_changed_input(const std::string& path) {
-  return fmt::format(
-      "{} has changed since the job read it. Put it back, or give --continue if that does not matter. To "
-      "start over, give --fresh in a new submission, or another --dir",
-      path);
 }
 
 bool erases(const JobRecord& record, const Order& order) {

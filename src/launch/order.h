@@ -89,7 +89,6 @@ inline constexpr const char* work_is_elsewhere =
 [[nodiscard]] inline bool vouches_for_inputs(const Order& order) {
   return order.resume || (order.uses_block && !order.unasked);
 }
-[[nodiscard]] std::string describe_changed_input(const std::string& path);
 /// True with --fresh, unless a requeued script would erase its own progress.
 [[nodiscard]] bool erases(const job::JobRecord& record, const Order& order);
 [[nodiscard]] bool has_had_no_job(const job::JobRecord& record);

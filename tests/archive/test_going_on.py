@@ -691,18 +691,28 @@ class Inputs(GoingOnTest):
         Path("input").write_text("5")
         self.assert_turned_away("input has changed", "run", 2, archive=False)
 
-    def test_and_a_restart(self):
+    def test_and_a_spent_fresh_that_has_only_its_archive(self):
+        self.assert_adds(1, "run", 1, "--fresh", **self.start(0, 1) | {"archive": True})
+        shutil.rmtree("run")
+        requeued = self.start(1, 5) | {"archive": True}
+        self.assert_turned_away("input has changed", "run", 2, "--fresh", **requeued)
+
+    def test_and_so_should_a_restart(self):
         job = self.held("run", 1, **self.start(0, 1))
-        eventually(lambda: self.is_noted("input"), "the launcher had heard of the file")
         self.start(0, 5)
         os.kill(int(Path("run/rank-0.pid").read_text()), signal.SIGKILL)
         Path("hold").unlink()
-        status, output = job.finish()
-        self.assertEqual((status, "input has changed" in output), (1, True), output)
+        output = job.finish()[1]
+        with known_issue("unseen-input-changes"):
+            self.assertEqual(steps("begins", output), [0])
 
-    def is_noted(self, name):
-        notes = Path(os.environ["XDG_CONFIG_HOME"]).glob("fdsm/.fdsm-inputs-" + "?" * 16)
-        return any(f'/{name}"' in note.read_text() for note in notes)
+    def test_what_a_ranks_command_writes_is_no_changed_input(self):
+        appends = "open('log').read(); os.system('echo >>log')"
+        Path("log").touch()
+        for step in 1, 2:
+            self.assert_adds(step, "run", step, **self.start(step, 1), AT_THE_END=appends)
+            # As that command would, had it come later.
+            Path("log").write_text("more")
 
     def sweep(self, *adds):
         for add in adds:

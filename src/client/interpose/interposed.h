@@ -37,6 +37,9 @@ void step_in_front_of_openmp();
 /// Steps in front of both kinds, and of those that are loaded later.
 void follow_loading();
 
+/// The process runs a command. See job/opened_files.h. Safe in a child of vfork.
+void report_unseen_files();
+
 /// For the handlers that were installed before the library stood in front of libc.
 void admit_parking_in_handlers();
 

@@ -119,6 +119,10 @@ int create(const char* name, mode_t mode) { return named(plain<create>(name, mod
 FILE* open_stream(const char* name, const char* mode) {
   return opened(plain<open_stream>(name, mode), name, mode);
 }
+FILE* open_command(const char* line, const char* mode) {
+  report_unseen_files();
+  return plain<open_command>(line, mode);
+}
 FILE* reopen_stream(const char* name, const char* mode, FILE* file) {
   return opened(plain<reopen_stream>(name, mode, file), name, mode);
 }
@@ -153,12 +157,16 @@ Route route(void* libc, const char* name) {
   return divert(std::array{
       route<open_file>(libc, "open"), route<open_at>(libc, "openat"), route<open_checked>(libc, "__open_2"),
       route<open_checked>(libc, "__open64_2"), route<create>(libc, "creat"),
-      route<open_stream>(libc, "fopen"), route<reopen_stream>(libc, "freopen"),
-      route<reopen_stream>(libc, "freopen64"), route<give_name<SYS_rename>>(libc, "rename"),
-      route<give_name<SYS_link>>(libc, "link"), route<give_name<SYS_symlink>>(libc, "symlink"),
-      route<give_name_at<SYS_renameat>>(libc, "renameat"),
+      route<open_command>(libc, "popen"), route<open_stream>(libc, "fopen"),
+      route<reopen_stream>(libc, "freopen"), route<reopen_stream>(libc, "freopen64"),
+      route<give_name<SYS_rename>>(libc, "rename"), route<give_name<SYS_link>>(libc, "link"),
+      route<give_name<SYS_symlink>>(libc, "symlink"), route<give_name_at<SYS_renameat>>(libc, "renameat"),
       route<give_name_at<SYS_renameat2>>(libc, "renameat2")});
 }();
 
 }  // namespace
 }  // namespace fdsm::opening
+
+void fdsm::report_unseen_files() {
+  if (opening::launchers_pipe.front() != 0) opening::report(0, job::FileUse::unseen, AT_FDCWD, "/");
+}

@@ -39,7 +39,7 @@ GivenInputs GivenInputs::of_this_process() {
 
 std::string RunInputs::changed_file() const {
   for (const auto& [path, file] : files) {
-    if (!file.varies && stamp_of(path).value_or(file.stamp) != file.stamp &&
+    if (!file.varies && file.digest != 0 && stamp_of(path).value_or(file.stamp) != file.stamp &&
         digest_of_file(path, 1) != file.digest)
       return path;
   }

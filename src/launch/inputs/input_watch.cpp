@@ -110,7 +110,10 @@ class InputWatch::Collector {
       if (report.empty()) continue;
       const FileUse use{report.front()};
       const std::string path = fs::path{report.substr(1)}.lexically_normal();
-      if (use == FileUse::either || use == FileUse::left_as_found) {
+      if (use == FileUse::unseen) {
+        runs_commands_ = true;
+        for (auto& [name, file] : note_.last.files) set_aside(file);
+      } else if (use == FileUse::either || use == FileUse::left_as_found) {
         note_either(path, use == FileUse::either);
       } else if (seen.insert(report).second) {
         use == FileUse::read ? note_read(path) : note_written(path);
@@ -136,7 +139,7 @@ class InputWatch::Collector {
   }
 
   [[nodiscard]] bool was_written(const std::array<std::size_t, 2>& names) const {
-    return written_.contains(names.front()) || written_.contains(names.back());
+    return runs_commands_ || written_.contains(names.front()) || written_.contains(names.back());
   }
 
   void note_either(const std::string& path, bool opens) {
@@ -183,6 +186,8 @@ class InputWatch::Collector {
     const auto found = note_.last.files.find(path);
     if (found != note_.last.files.end() && found->second.stamp == stamp && stamp_of(path) == stamp)
       found->second.digest = digest;
+    // One that never rests would be read for ever.
+    if (found != note_.last.files.end() && read_once_.insert(path).second) restamp(path, found->second);
     unsaved_ = true;
     take_reports();
   }
@@ -200,6 +205,8 @@ class InputWatch::Collector {
   std::map<std::size_t, std::set<std::string>> read_;
   std::unordered_set<std::size_t> written_;
   std::set<std::string> unread_;
+  std::set<std::string> read_once_;
+  bool runs_commands_ = false;
   bool unsaved_ = false;
   bool ended_ = false;
 };
@@ -216,10 +223,7 @@ bool InputWatch::means_last_of(std::size_t runs) const {
   return note.earlier.size() + 1 == runs && note.singles_out_last(given_);
 }
 
-RunInputs InputWatch::last_run() const {
-  if (collector_) collector_->catch_up();
-  return InputNote::from(note_).last;
-}
+RunInputs InputWatch::last_run() const { return InputNote::from(note_).last; }
 
 std::vector<std::string> InputWatch::follow(std::uint64_t job_id, std::size_t number_in_series) {
   if (!collector_) {

@@ -18,7 +18,6 @@ class InputWatch {
 
   /// Whether this start means the last of the so many runs that its batch job has made.
   [[nodiscard]] bool means_last_of(std::size_t runs) const;
-  /// With all that has been reported.
   [[nodiscard]] RunInputs last_run() const;
   /// Before ranks start. The files that the job has read count as they are now. Returns what to add to the
   /// ranks' environment.
