@@ -73,9 +73,7 @@ void note_checkpoint(JobRecord& record, std::uint64_t step, bool lent) {
   record.changes_at_checkpoint = record.block.changes;
   if (record.has_checkpoint && record.filling == 0 && step <= record.step)
     record.steps_before += record.step - step + 1;
-  // A loop that saves at its top begins each attempt with the checkpoint that it has restored.
-  if (std::exchange(record.has_committed, true) || !record.has_checkpoint || step != record.step)
-    record.stalls = 0;
+  record.stalls = 0;
   record.step = step;
   record.has_checkpoint = true;
 }
@@ -334,7 +332,7 @@ Verdict on(JobRecord& record, const BeginAttempt& event) {
   ++record.attempts;
   const NodeSet trusted = record.usable & ~event.suspects;
   record.placed = preferred(record, trusted.any() ? trusted : record.usable);
-  record.after_loss = record.has_committed = false;
+  record.after_loss = false;
   record.unattached = 0;
   record.blame = Blame::unknown;
   // Each rank then stands for a host.

@@ -188,9 +188,8 @@ struct JobRecord {
   std::uint32_t homes = 0;  ///< How many nodes the cluster had when it began.
   HostRuns host_runs{};     ///< Which of those share a machine. See placement.h.
   std::uint32_t attempts = 0;
-  std::uint32_t stalls = 0;        ///< Restarts since the last new checkpoint.
+  std::uint32_t stalls = 0;        ///< Restarts since the last checkpoint.
   std::uint16_t fewest_hosts = 0;  ///< At any of those.
-  bool has_committed = false;      ///< The last attempt has taken a checkpoint.
   bool fresh = false;              ///< It erases the block when its job starts.
   bool begun = false;              ///< Its job has started. Until then it has changed nothing that lasts.
   bool unlaunched = false;         ///< The ranks were started by another program, such as mpirun.

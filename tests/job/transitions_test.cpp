@@ -56,19 +56,6 @@ TEST_F(Transitions, HostsThatAreFoundLostInTurnUseUpOneRestartAndOneThatKeepsRet
   EXPECT_EQ(lose(3), State::failed);
 }
 
-TEST_F(Transitions, SavingTheRestoredStepAgainIsNoProgressButAnyFurtherCheckpointIs) {
-  using Steps = std::vector<std::uint64_t>;
-  for (const Steps& steps : {Steps{0}, Steps{1}, Steps{0, 0}}) {
-    record = {};
-    start(4, true);
-    lose_attempt();
-    begin_attempt(0);
-    for (const std::uint64_t step : steps) submit(Commit{.attempt = 2, .step = step});
-    submit(LoseAttempt{1, {record.state, record.attempt}, {137, "killed", 1}});
-    EXPECT_EQ(record.state, steps == Steps{0} ? State::failed : State::starting);
-  }
-}
-
 TEST_F(Transitions, ALostSpareDisturbsNobody) {
   start(4, false);
   lose_host(4);

@@ -12,6 +12,7 @@ foreach(program stepper impatient)
 endforeach()
 
 fdsm_user_test(launch.restarts test_restarts.py CLASS Restarts SANITIZED ALSO_UNLENT)
+fdsm_user_test(launch.stalls test_restarts.py CLASS Stalls)
 fdsm_user_test(launch.blame test_restarts.py CLASS Blame ALSO_UNLENT)
 fdsm_user_test(launch.early_readers test_restarts.py CLASS EarlyReaders)
 fdsm_user_test_in_parts(3 launch.resuming test_resuming.py SANITIZED ALSO_UNLENT)

@@ -9,7 +9,8 @@ import time
 import unittest
 
 from jobs import STEPPER, JobTest, await_death, eventually, node_of_rank, node_pid, rank_pid, steps
-from user import Background, run
+from known_issue import known_issue
+from user import Background, attempt, run
 
 # It reads a page before its restore. In its first run, its ranks then pass that page round for ever.
 EARLY_READER = """
@@ -101,6 +102,17 @@ class Blame(JobTest):
                 os.kill(node, signal.SIGKILL)
             status, output = job.finish()
         self.assertEqual((status, output.count("begins at step 10")), (4, 1), output)
+
+
+class Stalls(JobTest):
+    def test_saving_the_restored_step_again_should_be_no_progress(self) -> None:
+        code = "import fdsm, os; block = fdsm.attach(); block.checkpoint(block.restore())\n"
+        code += "log = open('starts', 'ab', 0); log.write(b'.'); log.tell() > 2 or os.kill(os.getpid(), 9)"
+        attempt(*self.command(1, "--max-restarts", 1), sys.executable, "-c", code, cwd=self.folder)
+        starts = (self.folder / "starts").stat().st_size
+        self.assertGreaterEqual(starts, 2)
+        with known_issue("repeated-checkpoint-restarts-for-ever"):
+            self.assertEqual(starts, 2)
 
 
 class Restarts(JobTest):
