@@ -232,14 +232,10 @@ exec(later)
 
     def test_a_dump_that_a_load_overtakes_is_no_mixture(self) -> None:
         self.fdsm("load", "--array", "ice", "1.npy")
-        for wait in itertools.count(1):
-            with self.stopped("dump", "--array", "ice", "early.npy", wait=wait) as dump:
-                assert dump is not None, "it never wrote"
-                draft = self.folder / "early.npy.partial"
-                if draft.exists() and draft.stat().st_size:
-                    with self.stopped("load", "--array", "ice", "2.npy", read=1):
-                        status, output = self.go_on(dump)
-                    break
+        with self.stopped("dump", "--array", "ice", "early.npy", write=2) as dump:
+            self.assertGreater((self.folder / "early.npy.partial").stat().st_size, 0)
+            with self.stopped("load", "--array", "ice", "2.npy", read=1):
+                status, output = self.go_on(dump)
         self.assertEqual((status, REFUSAL in output), (1, True), output)
 
     def test_a_part_of_one_array_is_never_taken_into_a_checkpoint(self) -> None:
