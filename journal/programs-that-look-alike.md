@@ -34,6 +34,7 @@ Each also has a sound twin, so none can be exact. They stay because the wrong an
 | A restart protects a name twice before its first step | It renews the array that it has just got back | It passes through a finished phase |
 | Another build's value is unclaimed at the first step, and a name of its size is missing | The variable is new, and the old one's routine is called later | It was renamed |
 | A new handle undoes changes to a variable from before the restore, and no restore follows | It wants the saved value | It had gone on with the variable |
+| A rank is over 10 s late for memory that others can reach, and that has other first values than before | They differ in each run, as a seed does | A neighbour has put there |
 
 Where a later call settles the doubt, the refusal waits for it: a restore, or the old name's protection.
 

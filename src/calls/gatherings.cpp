@@ -92,6 +92,7 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
     Time& from = own_sections_from_[process.rank];
     from = repeats ? std::max(from, context_.now)
                    : context_.now + leases_without_own_sections * context_.settings.lease;
+    if (made.has_functions) from = never;
     if (!was_counted) checkpoints_.note_copies(made.copies);
     note_absence(caller, false);
     return go_to_meeting();

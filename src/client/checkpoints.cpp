@@ -80,7 +80,7 @@ int see_out(Attachment& self, OpenCall& call, Answer answer) {
     call.begun = call.all_have_come = true;
     if (answer.value == call::Checkpoint::prepare_again) {
       const auto whole = Caller::Whole::to_the_end(*self.link);
-      note_result(call, OpenCall::while_all_wait([&] { return prepare(self, call, Occasion::step); }));
+      note_result(call, flush_again(static_cast<std::size_t>(self.place->ranks)));
     }
     if (answer.value != call::Checkpoint::check_copies) {
       note_result(call, self.private_state.take(self, call.purpose.argument, call.taken));
@@ -115,7 +115,10 @@ int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {
   if (call.failure) occasion = Occasion::step_unprepared;
   vouching::vouch();
   const int code = as_one_call(&self, [&](Attachment&) {
-    const call::Checkpoint made{.purpose = call.purpose, .occasion = occasion, .copies = copies_of(call)};
+    const call::Checkpoint made{.purpose = call.purpose,
+                                .occasion = occasion,
+                                .copies = copies_of(call),
+                                .has_functions = has_functions()};
     return see_out(self, call, call.all_have_come ? answer_node(self, made) : ask_node(self, made));
   });
   const bool stays_open = code == FDSM_UNKNOWN || (code == FDSM_UNAVAILABLE && call.begun);

@@ -32,7 +32,12 @@ constinit std::uint32_t handles = 0;  ///< A child of fork begins with its paren
 
 constinit std::atomic<int> failed_process{0};
 
+constinit std::atomic<bool (*)()> objection{nullptr};
+
 int true_status(int status) {
+  const auto objects = objection.load();
+  if ((status & 0xff) == 0 && failed_process != ::getpid() && objects != nullptr && objects())
+    failed_process = ::getpid();
   return (status & 0xff) == 0 && failed_process == ::getpid() ? EXIT_FAILURE : status;
 }
 
@@ -102,6 +107,10 @@ Farewell* farewell_in_reach() {
 void forbid_success() {
   step_in_front_of_exits();
   failed_process = ::getpid();
+}
+
+void forbid_success_if(bool (*objects)()) {
+  if (objection.exchange(objects) == nullptr) step_in_front_of_exits();
 }
 
 RankHandle::RankHandle(NodeLink& link, const job::Ticket& ticket) : link_(link) {

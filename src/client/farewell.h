@@ -13,6 +13,8 @@ namespace fdsm {
 
 /// From now on, this process exits with 1 where it would with 0.
 void forbid_success();
+/// The same, if that gives true as it exits.
+void forbid_success_if(bool (*objects)());
 
 /// One for each handle whose link has joined a job. Destroying the last says that the process has detached.
 class RankHandle {

@@ -1,7 +1,6 @@
 // The C API's locks.
 #include "client/attachment.h"
 #include "client/connection/held_locks.h"
-#include "client/open_call.h"
 
 namespace fdsm {
 namespace {
@@ -26,9 +25,8 @@ int fdsm_lock(fdsm_t* dsm, uint32_t id) {
   return with_attachment(dsm, [&](Attachment& self) -> int {
     if (const auto tied = self.link->member().tie(); !tied)
       return fail(Outcome::invalid, tied.error().message);
-    const auto thread = OpenCall::all_wait() ? call::Lock::preparer : static_cast<std::uint32_t>(::gettid());
-    const Outcome outcome =
-        Caller{*self.link, self.timeout()}.make(call::Lock{{LockSpace::program, id}, thread});
+    const Outcome outcome = Caller{*self.link, self.timeout()}.make(
+        call::Lock{{LockSpace::program, id}, static_cast<std::uint32_t>(::gettid())});
     if (outcome == Outcome::ok || outcome == Outcome::holder_died) held_locks::taken(*self.link, id);
     return raw(outcome);
   });

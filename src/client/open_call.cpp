@@ -17,8 +17,6 @@ struct Calls {
 Calls* calls = new Calls;
 [[maybe_unused]] const bool resets_in_child = run_in_children([] { new (calls) Calls; });
 
-constinit thread_local bool is_awaited = false;
-
 bool is_ranks(const Attachment& self) { return self.place->in_job && !self.link->inherited(); }
 
 int go_on(OpenCall& call, const std::function<int(OpenCall&)>& body) {
@@ -36,25 +34,13 @@ std::optional<Purpose> OpenCall::unfinished(const Attachment& self) {
   return open ? std::optional{open->purpose} : std::nullopt;
 }
 
-int OpenCall::while_all_wait(const std::function<int()>& functions) {
-  is_awaited = true;
-  const AtExit done{[] { is_awaited = false; }};
-  return functions();
-}
-
-bool OpenCall::all_wait() { return is_awaited; }
-
 int OpenCall::check_none(const Attachment& self) {
-  if (is_awaited)
-    return fail(Outcome::invalid,
-                "the ranks have met already, and prepare again since a section has come between");
   const std::optional<Purpose> open = unfinished(self);
   return open ? fail(Outcome::invalid, call_again(*open)) : FDSM_OK;
 }
 
 int OpenCall::make(const Attachment& self, const Purpose& purpose,
                    const std::function<int(OpenCall&)>& body) {
-  if (is_awaited) return check_none(self);
   OpenCall call{purpose};
   if (!is_ranks(self)) return go_on(call, body);
   const std::unique_lock alone{calls->one_thread, std::try_to_lock};

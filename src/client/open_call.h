@@ -31,10 +31,6 @@ struct OpenCall {
   [[nodiscard]] static std::optional<Purpose> unfinished(const Attachment& self);
   /// Refuses if there is one. Returns a code of the C API.
   [[nodiscard]] static int check_none(const Attachment& self);
-  /// Runs the program's functions in the middle of a checkpoint, where they can make no collective call.
-  [[nodiscard]] static int while_all_wait(const std::function<int()>& functions);
-  /// For this thread.
-  [[nodiscard]] static bool all_wait();
   /// Runs `body`, which returns such a code, for a new call or the open one. Outside a job each is new.
   [[nodiscard]] static int make(const Attachment& self, const Purpose& purpose,
                                 const std::function<int(OpenCall&)>& body);

@@ -37,17 +37,10 @@ int prepare(const std::string& refusal, const std::function<Result<>()>& stages)
   return done ? int{FDSM_OK} : fail(Outcome::invalid, refusal + done.error().message);
 }
 
-}  // namespace
-
-bool has_functions() { return !all_of(&Preparations::callbacks).empty(); }
-bool is_preparing() { return prepares; }
-
 // Each stage may write into the buffers of the next.
-int prepare_checkpoint(std::size_t processes, bool joins_anyway) {
-  if (prepares) return fail(Outcome::invalid, "a function that runs before a checkpoint cannot take one");
-  const auto by_itself = []() -> Result<> {
-    for (const Callback& callback : all_of(&Preparations::callbacks))
-      FDSM_TRY(run(callback, "fdsm_before_checkpoint"));
+int run_and_flush(const std::vector<Callback>& callbacks, std::size_t processes, bool joins_anyway) {
+  const auto by_itself = [&]() -> Result<> {
+    for (const Callback& callback : callbacks) FDSM_TRY(run(callback, "fdsm_before_checkpoint"));
     FDSM_TRY(flush_named_streams());
     return flushing::flush_output();
   };
@@ -57,6 +50,18 @@ int prepare_checkpoint(std::size_t processes, bool joins_anyway) {
     return own ? shared : own;
   });
 }
+
+}  // namespace
+
+bool has_functions() { return !all_of(&Preparations::callbacks).empty(); }
+bool is_preparing() { return prepares; }
+
+int prepare_checkpoint(std::size_t processes, bool joins_anyway) {
+  if (prepares) return fail(Outcome::invalid, "a function that runs before a checkpoint cannot take one");
+  return run_and_flush(all_of(&Preparations::callbacks), processes, joins_anyway);
+}
+
+int flush_again(std::size_t processes) { return run_and_flush({}, processes, true); }
 
 int prepare_cut(bool has_stepped) {
   const auto callbacks =

@@ -25,6 +25,8 @@ struct Preparations {
 /// A step `joins_anyway`. Any other call that fails may be repeated, while the other ranks wait in their
 /// first.
 [[nodiscard]] int prepare_checkpoint(std::size_t processes, bool joins_anyway);
+/// The same without the functions, once all ranks have come.
+[[nodiscard]] int flush_again(std::size_t processes);
 /// The same before a restore, or what is still in a buffer would outlast the cut. Until the program has begun
 /// its steps, the functions of fdsm_before_checkpoint are left out, since what they use may not exist yet.
 [[nodiscard]] int prepare_cut(bool has_stepped);

@@ -90,9 +90,6 @@ struct Sync {
 /// Threads of one process queue like any other callers. Answers with the number of the last restore before
 /// the grant.
 struct Lock {
-  /// Stands for the thread that does Checkpoint::prepare_again. It is let in as a nested lock is.
-  static constexpr std::uint32_t preparer = UINT32_MAX;
-
   LockName name;
   std::uint32_t thread = 0;  ///< Tells a nested lock from one that begins another section of the process.
 };
@@ -145,8 +142,9 @@ struct Checkpoint {
   bool anew = false;       ///< Outside a job, it must not be taken for the repeat of one that was given up.
   Occasion occasion = Occasion::call;
   Copies copies = Copies::none;
-  std::uint64_t process = 0;  ///< As in Keeps.
-  std::uint32_t checks = 0;   ///< So far. Outside a job, each is given twice the time of the one before.
+  std::uint64_t process = 0;   ///< As in Keeps.
+  std::uint32_t checks = 0;    ///< So far. Outside a job, each is given twice the time of the one before.
+  bool has_functions = false;  ///< They run only once, so no section of the process may come after them.
 };
 /// For a rank that has no credit for its next step: see Pacer. Answers with what that step is.
 struct Step {

@@ -146,6 +146,24 @@ class Latecomers(ScriptTest):
         for _ in "saves", "goes on":
             run(*self.command(3, "--resume"), program, cwd=self.folder)
 
+    def test_once_it_has_come_all_wait_for_the_next_name_again(self):
+        (self.folder / "window").write_bytes(bytes(48))
+        self.job(
+            """
+            halos = numpy.memmap("window", "i8", shape=(3, 2)); halos[:, rank] = 0; step = block.restore()
+            if rank == 0:
+                await_file(f"ahead-{step}")
+            block.protect("first", halos[2, rank : rank + 1]); append(f"ahead-{step}", "")
+            for slow in 1, 0:
+                block.barrier(); time.sleep(0.3 * (rank == slow))
+                block.protect(f"halo {slow}", halos[slow, rank : rank + 1]); halos[slow, 1 - rank] = 1 - step
+            block.barrier()
+            assert (halos[:2] == 1 - step).all()
+            if step == 0:
+                block.checkpoint(1); die()
+            """
+        )
+
 
 class InAJob(ScriptTest):
     def test_other_calls_are_refused_before_they_do_anything(self):

@@ -262,7 +262,10 @@ class Variables(ScriptTest):
                 (own := fdsm.attach()).protect("u", u)
                 append("log", refusal(own.checkpoint, 2)); os.execvp("true", ["true"])
             assert os.wait()[1] == 0 and "has undone" in open("log").read()
-            block.unprotect("u"); block.protect("u", u); block.checkpoint(2)
+            with fdsm.attach() as second:
+                second.protect("u", u)
+                assert "has undone" in refusal(second.checkpoint, 2) and second.restore() == 1
+            u += 1; block.unprotect("u"); block.protect("u", u); block.checkpoint(2)
             assert block.restore() == 2 and all(u == 2)
             """,
             ranks=1,
@@ -277,11 +280,13 @@ class Variables(ScriptTest):
               CHECK(!fdsm_attach(0, &dsm) && !fdsm_protect(dsm, "sum", &sum, 8));
               if (count == 1) return fdsm_restore(dsm, 0) || sum != 2 || fdsm_checkpoint(dsm, 2);
               CHECK(fdsm_step(dsm, 2) == FDSM_INVALID && fdsm_checkpoint(dsm, 2) == FDSM_INVALID);
+              if (*words[1] == '_') _exit(0);
             }"""
         command = *self.command(1, "--fresh"), c_program(self.folder, source)
         run(*command)
-        status, output = attempt(*command, "goes on")
-        self.assertEqual((status, "cannot exit with 0: variable 'sum'" in output), (1, True), output)
+        for end in "exit", "_exit":
+            status, output = attempt(*command, end)
+            self.assertEqual((status, "cannot exit with 0: variable 'sum'" in output), (1, True), output)
 
     def test_a_blank_buffer_at_the_old_address_gets_the_saved_value(self):
         self.job(

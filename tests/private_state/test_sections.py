@@ -1,7 +1,9 @@
 """Sections that run while a checkpoint waits."""
 
+from c_program import c_program
 from known_issue import known_issue
 from scripts import ScriptTest
+from user import run
 
 
 class Sections(ScriptTest):
@@ -26,29 +28,29 @@ class Sections(ScriptTest):
         with known_issue("section-awaits-checkpoint"):
             self.assertIn("holds a lock", output)
 
-    def test_a_helpers_are_whole_in_the_block_variables_files_and_packed_state(self):
-        code = """
-            import threading
-            words, log = block.map()[:16].view("i8"), open(f"log-{rank}", "a")
-            def pack():
-                with block.lock(1):
-                    words[1] = done[0]; log.flush()
-            def help():
-                await_file("called"); time.sleep(15)
-                while True:
-                    with block.lock(1):
-                        words[0] += 1; append("began", ""); time.sleep(0.1); done[0] += 1; log.write("x")
-            block.protect("done", done := numpy.zeros(1, "i8")); block.keep_file(log.name)
-            if block.restore() == 0:
-                if rank == 0:
-                    block.before_checkpoint(pack); block.before_checkpoint(lambda: append("called", ""))
-                    threading.Thread(target=help, daemon=True).start()
-                else:
-                    await_file("began")
-                block.checkpoint(1); die()
-            assert rank == 1 or 0 < words[0] == words[1] == done[0] == os.path.getsize(log.name)
-            """
-        self.job(code)
+    def test_a_helpers_are_whole_in_the_block_variables_and_files(self):
+        source = """
+            static fdsm_t* dsm; static FILE* lines; static long *taken, done;
+            static void* help(void* unused) {
+              for (sleep(15);; CHECK(!fdsm_unlock(dsm, 1))) {
+                CHECK(!fdsm_lock(dsm, 1));
+                ++*taken, fclose(fopen("began", "w")), usleep(100000), ++done, fputc('x', lines);
+              }
+            }
+            int main(void) {
+              uint64_t step; pthread_t helper;
+              CHECK(!fdsm_attach(0, &dsm) && !fdsm_map(dsm, (void**)&taken));
+              CHECK(!fdsm_protect(dsm, "done", &done, 8));
+              const int helps = fdsm_rank(dsm) == 0;
+              CHECK((!helps || !fdsm_keep_file(dsm, "log")) && !fdsm_restore(dsm, &step));
+              if (helps) lines = fopen("log", "a");
+              if (step == 1) return helps && !(done > 0 && done == *taken && done == ftell(lines));
+              if (helps) pthread_create(&helper, 0, help, 0);
+              while (!helps && access("began", F_OK)) usleep(1000);
+              CHECK(!fdsm_checkpoint(dsm, 1));
+              helps ? pause() : raise(SIGKILL);
+            }"""
+        self.assertIn("restart 1", run(*self.command(2), c_program(self.folder, source), cwd=self.folder))
 
     def test_so_are_a_workers(self):
         code = """

@@ -486,6 +486,18 @@ TEST_F(Gathering, ItIsAlsoIfTheCallTimesOutAndIsRepeated) {
   EXPECT_TRUE(lock->has_value());
 }
 
+TEST_F(Gathering, ItIsNotIfTheProcessHasRunFunctionsForTheCall) {
+  start({0, 1});
+  story.begin(ranks[0]->call(call::Checkpoint{.purpose = {.kind = Purpose::Kind::checkpoint, .argument = 1},
+                                              .has_functions = true}));
+  story.wait(10ms);
+  const auto lock = story.begin(ranks[0]->call(call::Lock{{LockSpace::program, 7}}));
+  story.wait(30 * Story::lease);
+  KNOWN_ISSUE("helper-awaits-checkpoint", lock->has_value());
+  EXPECT_EQ(story.outcome(ranks[1]->call(checkpoint(1))), Outcome::ok);
+  EXPECT_EQ(story.outcome(lock), Outcome::ok);
+}
+
 TEST_F(Gathering, NoSectionBeginsAfterARestoreUntilAllHaveTheirPrivateStateBack) {
   start({0, 1});
   const Call restores = call::Checkpoint{.purpose = {.kind = Purpose::Kind::restore},

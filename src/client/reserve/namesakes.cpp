@@ -93,7 +93,8 @@ Sight look_at(std::uint32_t rank, const RankStore& store, const RankStore::Entry
   if (!other) return Sight::not_yet;  // It is writing its table.
   const Return theirs = namesake(*other, own);
   if (theirs == Return::gone_on) return Sight::all_are_back;
-  if (theirs == Return::restored || (rank > store.rank() && theirs == Return::waits))
+  if (theirs == Return::restored || theirs == Return::gone_ahead ||
+      (rank > store.rank() && theirs == Return::waits))
     return Sight::nothing_to_await;
   const bool awaits_us = std::ranges::any_of(other->entries(), [&](const RankStore::Entry& entry) {
     return entry.returned == Return::waits && namesake(store, entry) == Return::awaited;
@@ -151,11 +152,15 @@ Checked<void> Namesakes::await(RankStore& store, const std::string& name) {
     if (entry.returned != Return::waits) continue;
     const auto ranks = store.write_table().and_then([&] { return store.reserve().all_ranks(); });
     ARRAYS_TRY(ranks);
-    const Sight sight = has_given_up_ ? Sight::not_yet : await_others(store, *ranks, entry);
-    has_given_up_ = sight == Sight::not_yet;
+    const auto is_still_away = [&](std::uint32_t rank) {
+      return given_up_ && namesake_of(rank, store, *given_up_) == Return::awaited;
+    };
+    if (std::ranges::none_of(*ranks, is_still_away)) given_up_.reset();
+    const Sight sight = given_up_ ? Sight::not_yet : await_others(store, *ranks, entry);
+    if (sight == Sight::not_yet && !given_up_) given_up_ = entry;
     if (sight == Sight::other_name_first) continue;
-    store.entry(entry.name.data()).returned = has_given_up_ ? Return::gone_ahead : Return::gone_on;
-    if (!has_given_up_) continue;
+    store.entry(entry.name.data()).returned = given_up_ ? Return::gone_ahead : Return::gone_on;
+    if (!given_up_) continue;
     // Each writes before it reads. So a rank that comes just now either finds the mark, or is found here.
     ARRAYS_TRY(store.write_table());
     for (const std::uint32_t rank : *ranks) {

@@ -4,6 +4,8 @@
 // time it goes ahead, and leaves a mark for those that come later.
 #pragma once
 
+#include <optional>
+
 #include "client/reserve/rank_store.h"
 
 namespace fdsm {
@@ -22,7 +24,8 @@ class Namesakes {
   [[nodiscard]] arrays::Checked<void> await(RankStore& store, const std::string& name);
 
  private:
-  bool has_given_up_ = false;  ///< Some rank protects a name only later, or waits for this one first.
+  /// Some rank protects that name only later, or waits for this one first. None is awaited until it has.
+  std::optional<RankStore::Entry> given_up_;
 };
 
 }  // namespace fdsm

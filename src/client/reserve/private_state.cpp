@@ -87,11 +87,12 @@ int PrivateState::protect(Attachment& self, const std::string& name, const Varia
   // Without a mapping, as under Valgrind, each checkpoint waits for its pages to be saved.
   if (void* base = nullptr; Mapping::current() == nullptr) (void)fdsm_map(&self, &base);
   if (stage_ != Stage::restored) return variables_.add_early(name, variable), FDSM_OK;
-  [[maybe_unused]] static const int checks_at_exit = std::atexit(check_at_exit);
-  return with_store(self, [&](RankStore& store) {
+  const int code = with_store(self, [&](RankStore& store) {
     return read_job(self).and_then(
         [&](const job::JobRecord& job) { return variables_.add_late(store, job, name, variable); });
   });
+  if (!variables_.check_none_in_doubt()) forbid_success_if(objects_to_exit);
+  return code;
 }
 
 int PrivateState::release(Attachment& self, const std::string& name) {
@@ -169,15 +170,16 @@ int PrivateState::pass(std::optional<std::uint64_t> step) {
   return sound ? FDSM_OK : arrays::report(sound.error());
 }
 
-void PrivateState::check_at_exit() {
+bool PrivateState::objects_to_exit() {
   for (PrivateState* state = newest; state != nullptr && state->fork_depth_ == fork_depth();
        state = state->older_) {
     const std::unique_lock lock{state->mutex_, std::try_to_lock};
     const auto sound = lock ? state->variables_.check_none_in_doubt() : Checked<void>{};
     if (sound) continue;
     say("this process cannot exit with 0: ", sound.error().cause);
-    forbid_success();
+    return true;
   }
+  return false;
 }
 
 int PrivateState::before_checkpoint(bool& any) {

@@ -65,7 +65,7 @@ class PrivateState {
 
   PrivateState(const ClusterName& cluster, PrivateState* older);
   /// For a program that ends with no step or detach.
-  static void check_at_exit();
+  static bool objects_to_exit();
   /// So that no other process of the rank takes a checkpoint without it.
   [[nodiscard]] static int tell_node(Attachment& self, const std::string& what);
   [[nodiscard]] int with_store(Attachment& self, const Use& use);
