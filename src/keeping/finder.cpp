@@ -78,12 +78,19 @@ std::size_t Finder::retiring(ShardId shard) const {
   return retired - std::min(retired, gone);
 }
 
+// Version 0.3.0 gave a machine any number of seats, and stored no openings.
+std::size_t Finder::most_seats_of(ShardId shard, std::span<const NodeId> nodes) const {
+  const auto search = searches_.find(shard);
+  const bool bounded = search != searches_.end() && search->second.opened != Generation{};
+  return bounded ? directory_.most_seats_of(shard, nodes) : nodes.size();
+}
+
 bool Finder::canvassed(ShardId shard) const {
   std::vector<NodeId> silent = unanswered(shard);
   if (std::ranges::any_of(silent, [&](NodeId node) { return moving(shard, node); })) return false;
-  if (directory_.most_seats_of(shard, silent) <= spare_keepers) return true;
+  if (most_seats_of(shard, silent) <= spare_keepers) return true;
   std::erase_if(silent, [&](NodeId node) { return context_.host(node).retired; });
-  return directory_.most_seats_of(shard, silent) + retiring(shard) <= spare_keepers;
+  return most_seats_of(shard, silent) + retiring(shard) <= spare_keepers;
 }
 
 bool Finder::may_be_lost(ShardId shard) const {

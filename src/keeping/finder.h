@@ -60,6 +60,7 @@ class Finder {
   [[nodiscard]] std::size_t retiring(ShardId shard) const;
   /// It has a part in a move that nobody has seen settled.
   [[nodiscard]] bool moving(ShardId shard, NodeId node) const;
+  [[nodiscard]] std::size_t most_seats_of(ShardId shard, std::span<const NodeId> nodes) const;
   [[nodiscard]] bool canvassed(ShardId shard) const;
   [[nodiscard]] bool deserted(const View& view) const;
   [[nodiscard]] bool answered_since(NodeId node, Time time) const;

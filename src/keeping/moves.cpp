@@ -17,12 +17,15 @@ bool Keeper::note_move(KeptShard& kept, Generation move, std::span<const NodeId>
 
 void Keeper::note_opening(ShardId id, KeptShard& kept) {
   Moves& moves = kept.moves;
-  moves.opened = kept.shelf.recorded().generation;
-  if (!keeping_ || moves.movers.empty() || moves.last > moves.opened) return;
-  moves.movers.clear();
-  store_seal(id, kept);
-  kept.opening_ticket = ticket_;
-  sync_due_ = context_.now;
+  if (!keeping_) return;
+  const bool first = std::exchange(moves.opened, kept.shelf.recorded().generation) == Generation{};
+  const bool settles = !moves.movers.empty() && moves.last <= moves.opened;
+  if (settles) {
+    moves.movers.clear();
+    kept.opening_ticket = ticket_;
+    sync_due_ = context_.now;
+  }
+  if (first || settles) store_seal(id, kept);
 }
 
 Moves Keeper::moves(ShardId shard) const {

@@ -341,19 +341,41 @@ TEST(Finding, ALargeMachineAmongSmallOnesIsReplacedToo) {
   EXPECT_TRUE(story.becomes_whole(NodeId{0}));
 }
 
-TEST(Finding, TheOnlyLargeMachineHoldsUpNoStartOnceItIsReplaced) {
+// That version may have given the machine three seats.
+TEST(Finding, AStartFromFoldersOfAnEarlierVersionPassesOverNoWholeMachine) {
+  for (const bool earlier : {false, true}) {
+    Story story{21, 1, 1, 3};
+    const std::vector<NodeId> keepers = story.keepers();
+    ASSERT_TRUE(story.write(keepers[0], 7));
+    std::set<std::uint32_t> unused{0, 1, 2, 3, 4, 5, 6};
+    for (const NodeId keeper : keepers) {
+      unused.erase(story.cluster().hosts()[raw(keeper)].machine);
+      story.host(keeper).crash();
+      FakeDisk::Backup folder = story.host(keeper).disk().back_up();
+      const auto drop_moves = [&](auto& stored) {
+        if constexpr (requires { stored.moves; }) stored.moves = {};
+      };
+      for (auto& entry : folder.entries) std::visit(drop_moves, entry);
+      if (earlier) story.host(keeper).disk().put_back(folder);
+    }
+    crash_machine(story, *unused.begin());
+    for (const NodeId keeper : keepers) story.host(keeper).start();
+    EXPECT_EQ(story.read(keepers[0], 10s).has_value(), !earlier);
+    for (Machine& machine : story.cluster().machines()) {
+      if (!machine.up()) machine.start();
+    }
+    EXPECT_EQ(story.read(keepers[0], 10s), 7U);
+  }
+}
+
+TEST(Finding, TheOnlyLargeMachineTakesAThirdSeatIfNeedBe) {
   std::vector<Host> founders;
   for (const std::uint32_t machine : {0, 0, 0, 0, 1, 2, 3, 4, 5}) founders.push_back({machine, machine});
   Story story{founders, 1, 1};
-  const NodeId small{8};
-  ASSERT_TRUE(story.write(small, 7));
-  for (const std::uint32_t machine : {1, 2}) crash_machine(story, machine);
-  ASSERT_TRUE(story.becomes_whole(small));
-  for (const NodeId node : {NodeId{4}, NodeId{5}}) story.host(node).start();
-  crash_machine(story, 0);
-  ASSERT_TRUE(story.becomes_whole(small));
-  restart(story, running(story));
-  EXPECT_EQ(story.read(small, 10s), 7U);
+  for (const std::uint32_t machine : {1, 2, 3}) {
+    crash_machine(story, machine);
+    EXPECT_TRUE(story.becomes_whole(NodeId{0}));
+  }
 }
 
 TEST(Finding, ASurveyTellsKeepersThatAreOnlyBusyFromOneThatHasStopped) {
