@@ -14,6 +14,7 @@ inline constexpr mode_t opened_files_mode = S_IFIFO | S_ISVTX | S_IRUSR | S_IWUS
 enum class FileUse : char {
   read = 'r',
   written = 'w',
+  linked = 's',  ///< It has made a symbolic link there.
   /// Opened for both, as Fortran does by default. It counts as written until it is `left_as_found`.
   either = 'e',
   left_as_found = 'l',

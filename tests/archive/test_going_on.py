@@ -663,6 +663,11 @@ class Allocations(OnHosts):
         for step, hosts in enumerate([range(1, 7), range(2, 6), range(1, 7)], 1):
             self.assert_step_on(hosts, step, archive=False)
 
+    def test_nodes_that_share_a_host_keep_their_data_when_more_come(self):
+        for step, hosts in enumerate([range(1, 6), range(1, 4), range(2, 7)], 1):
+            self.assert_step_on(hosts, step, archive=False)
+        self.assertFalse(Path(f"{self.prefix}2/run/left-behind").exists())
+
 
 class Inputs(GoingOnTest):
     def setUp(self):
@@ -723,6 +728,18 @@ class Inputs(GoingOnTest):
         self.sweep(1, 2, 3)
         self.assert_turned_away("several runs", "run", 2, "--continue", **self.start(1, 1))
         self.assertIn("begins 1", self.assert_adds(6, "run", 2, **self.start(1, 3)))
+
+    def test_but_not_by_a_file_that_the_last_run_has_only_left(self):
+        self.sweep(1, 2)
+        requeued = {"archive": False, "SLURM_JOB_ID": 7, "SLURM_RESTART_COUNT": 1}
+        self.assert_turned_away("several runs", "run", 2, **requeued)
+
+    def test_a_file_counts_although_the_rank_has_made_the_link_to_it(self):
+        Path("deck").write_text("a")
+        reads = "os.symlink('deck', 'fort.10'); open('fort.10').read()"
+        self.assert_adds(1, "run", 1, **self.start(0, 1), AT_THE_END=reads)
+        Path("deck").write_text("b")
+        self.assert_turned_away("deck has changed", "run", 2, **self.start(1, 1))
 
     def test_unless_nothing_tells_that_from_an_earlier_one(self):
         self.sweep(1, 2, 1)

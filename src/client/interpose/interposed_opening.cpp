@@ -128,7 +128,8 @@ FILE* reopen_stream(const char* name, const char* mode, FILE* file) {
 }
 template <long call>
 int give_name(const char* from, const char* to) {
-  return named(plain<give_name<call>>(from, to), AT_FDCWD, to);
+  return report(plain<give_name<call>>(from, to), call == SYS_symlink ? FileUse::linked : FileUse::written,
+                AT_FDCWD, to);
 }
 template <long call>
 int give_name_at(int from_folder, const char* from, int folder, const char* to, unsigned flags) {

@@ -117,7 +117,7 @@ ClusterConfig with_ports_after(ClusterConfig config, std::uint16_t base_port) {
   return config;
 }
 
-ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& listed) {
+ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& listed, bool data_follows) {
   std::vector<Target> targets = targets_in(listed);
   // Retired nodes keep nothing, so the others choose first, and have the hosts to themselves.
   std::vector<Group> groups = groups_in(config);
@@ -125,8 +125,8 @@ ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& list
   std::vector<Group> homeless;
   for (const Group& group : groups) {
     const auto target = std::ranges::find(targets, group.front()->address, &Target::address);
-    if (target != targets.end() && target->nodes == 0 && !is_gone(group)) {
-      target->nodes = group.size();
+    if (target != targets.end() && (target->nodes == 0 || !data_follows) && !is_gone(group)) {
+      target->nodes += group.size();
       for (const HostConfig* node : group)
         target->next_port = std::max(target->next_port, static_cast<std::uint16_t>(node->port + 1));
     } else {

@@ -8,7 +8,9 @@ namespace fdsm::launch {
 
 /// The cluster with its nodes on the hosts of `listed`. A host that is still listed keeps its nodes, the
 /// others' go to the hosts that have fewest, and hosts that are left over get new nodes.
-[[nodiscard]] ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& listed);
+/// Unless their `data_follows`, nodes that share a listed host all stay there.
+[[nodiscard]] ClusterConfig moved_to(ClusterConfig config, const std::vector<HostConfig>& listed,
+                                     bool data_follows = true);
 
 /// The cluster with all its ports shifted, so that the lowest follows `base_port`.
 [[nodiscard]] ClusterConfig with_ports_after(ClusterConfig config, std::uint16_t base_port);

@@ -88,7 +88,7 @@ std::set<std::string> Replacement::dropped_hosts(const ClusterConfig& config,
 Result<ClusterConfig> Replacement::next(const ClusterConfig& config,
                                         const std::vector<HostConfig>& listed) const {
   const fs::path note = next_note(config);
-  ClusterConfig own = moved_to(config, listed);
+  ClusterConfig own = moved_to(config, listed, /*data_follows=*/false);
   // It is not drawn, so that hosts which turn out to share no notes agree too.
   std::vector<std::string> move{note.filename()};
   for (const HostConfig& node : own.hosts) move.push_back(node.address);

@@ -24,7 +24,9 @@ std::optional<std::uint64_t> stamp_of(const std::string& path) {
                                           status.st_mtim.tv_nsec,
                                           status.st_ctim.tv_sec,
                                           status.st_ctim.tv_nsec};
-  return XXH3_64bits(facts.data(), sizeof facts);
+  ::lstat(path.c_str(), &status);  // A link may have been made anew.
+  return XXH3_64bits_withSeed(facts.data(), sizeof facts,
+                              static_cast<std::uint64_t>(status.st_ctim.tv_sec + status.st_ctim.tv_nsec));
 }
 
 GivenInputs GivenInputs::of_this_process() {
@@ -93,7 +95,9 @@ bool InputNote::singles_out_last(GivenInputs given) const {
   for (std::size_t index = earlier.size(); index-- > 0;) {
     for (const auto& [path, file] : earlier[index].files) {
       differing.erase(path);
-      if (last.files.contains(path) && file.differs_from(last.files.at(path)) && stamp_of(path))
+      const auto own = last.files.find(path);
+      // One that is only left from the last run says nothing of this line.
+      if (own != last.files.end() && file.differs_from(own->second) && stamp_of(path) != own->second.stamp)
         differing.insert(path);
     }
     const auto [environment, standard] = earlier[index].given;
@@ -104,7 +108,8 @@ bool InputNote::singles_out_last(GivenInputs given) const {
     if (by_standard && (given.standard != last.given.standard || standard == 0 || given.standard == 0))
       return false;
   }
-  return last.changed_file().empty();
+  const auto is_gone = [](const auto& entry) { return !entry.second.varies && !stamp_of(entry.first); };
+  return std::ranges::none_of(last.files, is_gone) && last.changed_file().empty();
 }
 
 }  // namespace fdsm::launch

@@ -40,6 +40,14 @@ bool may_be_input(const std::string& path, const std::string& here) {
          ::stat(path.c_str(), &status) == 0 && status.st_uid == ::geteuid();
 }
 
+std::string without_dots(const fs::path& path) {
+  std::error_code ignored;
+  // It may go up from where a link has led.
+  if (std::ranges::count(path, fs::path{".."}) != 0)
+    return fs::weakly_canonical(path.parent_path(), ignored) / path.filename();
+  return path.lexically_normal();
+}
+
 }  // namespace
 
 /// Nobody waits for its thread, since a file may be huge or its server down.
@@ -109,10 +117,13 @@ class InputWatch::Collector {
       at += report.size() + 1;
       if (report.empty()) continue;
       const FileUse use{report.front()};
-      const std::string path = fs::path{report.substr(1)}.lexically_normal();
+      const std::string path = without_dots(report.substr(1));
       if (use == FileUse::unseen) {
         runs_commands_ = true;
         for (auto& [name, file] : note_.last.files) set_aside(file);
+      } else if (use == FileUse::linked) {
+        own_links_.insert(path);
+        if (note_.last.files.contains(path)) set_aside(note_.last.files[path]);
       } else if (use == FileUse::either || use == FileUse::left_as_found) {
         note_either(path, use == FileUse::either);
       } else if (seen.insert(report).second) {
@@ -127,7 +138,9 @@ class InputWatch::Collector {
     return {hash(path), hash(fs::weakly_canonical(path, ignored))};
   }
 
-  void note_read(const std::string& path) {
+  void note_read(const std::string& given) {
+    const std::string path =
+        own_links_.contains(given) ? fs::weakly_canonical(given, ignored_).string() : given;
     if (!may_be_input(path, here_) && !may_be_input(path, working_folder())) return;
     if (!stamp_of(path)) return;
     InputFile& file = note_.last.files[path];
@@ -204,6 +217,7 @@ class InputWatch::Collector {
   std::map<std::size_t, int> open_for_either_;
   std::map<std::size_t, std::set<std::string>> read_;
   std::unordered_set<std::size_t> written_;
+  std::set<std::string> own_links_;
   std::set<std::string> unread_;
   std::set<std::string> read_once_;
   bool runs_commands_ = false;
