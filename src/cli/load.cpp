@@ -48,14 +48,17 @@ class Loader {
     FDSM_TRY(take(job::finish_restore(session_.connection(), record_, timeout())));
     FDSM_TRY(whole_ ? check_names() : check_the_rest());
     FDSM_TRY(now_.file.check_unchanged());
+    const auto hold_locks = [&] {
+      return in_words(job::hold_locks(session_.connection(), plan_.broken_locks, timeout()));
+    };
+    // A refusal must come before prepare(), whose checkpoint can be neither undone nor taken with a lock.
+    FDSM_TRY(hold_locks());
+    job::give_locks_back(session_.connection(), plan_.broken_locks, timeout());
     FDSM_TRY(prepare());
     if (record_.attempt != planned.attempt) return fail("a job has started meanwhile");
     const Block found = record_.block.now;
     FDSM_TRY(close_block());
     // Others could write, and create arrays, until now.
-    const auto hold_locks = [&] {
-      return in_words(job::hold_locks(session_.connection(), plan_.broken_locks, timeout()));
-    };
     if (const Result<> known = check_names().and_then([&] { return find_step(); }).and_then(hold_locks);
         !known) {
       FDSM_TRY(change(job::CancelLoad{seen(), found}));

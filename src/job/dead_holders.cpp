@@ -27,12 +27,6 @@ Tried<std::vector<std::uint32_t>> read_tables(Connection& connection, std::uint6
   return broken;
 }
 
-void give_locks_back(Connection& holder, std::span<const std::uint32_t> locks, Timeout timeout) {
-  for (const std::uint32_t id : locks) {
-    if (!ask(holder, call::Unlock{.name = {LockSpace::program, id}, .unused = true}, timeout)) return;
-  }
-}
-
 }  // namespace
 
 Tried<std::vector<std::uint32_t>> broken_locks_in(Connection& connection, std::uint64_t shard, Pin pin,
@@ -48,17 +42,37 @@ Tried<std::set<std::uint32_t>> broken_locks(Connection& connection, Pin pin, std
   });
 }
 
-Tried<> hold_locks(Connection& holder, std::span<const std::uint32_t> locks, Timeout timeout) {
-  for (std::size_t held = 0; held < locks.size(); ++held) {
-    const auto taken = ask(holder, call::Lock{{LockSpace::program, locks[held]}}, timeout);
-    if (taken) continue;
+// Programs may nest them in any order, so it waits long only while it holds none.
+Tried<> hold_locks(Connection& holder, std::span<const std::uint32_t> all, Timeout timeout) {
+  const auto began = std::chrono::steady_clock::now();
+  std::vector locks(all.begin(), all.end());
+  Timeout brief = std::chrono::milliseconds{100};
+  for (auto next = locks.begin(); next != locks.end();) {
+    const auto taken =
+        ask(holder, call::Lock{{LockSpace::program, *next}}, next == locks.begin() ? timeout : brief);
+    if (taken) {
+      ++next;
+      continue;
+    }
     if (!holder.usable()) return tl::unexpected{taken.error()};
-    give_locks_back(holder, locks.first(held), timeout);
-    return refuse(
-        "lock " + std::to_string(locks[held]) +
-        " must be marked as having lost its holder, and a program holds it, or the cluster is out of reach");
+    give_locks_back(holder, {locks.begin(), next}, timeout);
+    if (next == locks.begin() ||
+        (timeout != Timeout{} && std::chrono::steady_clock::now() - began >= timeout)) {
+      return refuse("lock " + std::to_string(*next) +
+                    " must be marked as having lost its holder, and a program holds it, or the cluster is "
+                    "out of reach");
+    }
+    std::iter_swap(locks.begin(), next);
+    next = locks.begin();
+    brief *= 2;
   }
   return {};
+}
+
+void give_locks_back(Connection& holder, std::span<const std::uint32_t> locks, Timeout timeout) {
+  for (const std::uint32_t id : locks) {
+    if (!ask(holder, call::Unlock{.name = {LockSpace::program, id}, .unused = true}, timeout)) return;
+  }
 }
 
 Tried<> break_locks(Connection& holder, std::span<const std::uint32_t> locks, Timeout timeout) {

@@ -18,6 +18,8 @@ namespace fdsm::job {
 /// Takes all of them, or after a failure none.
 [[nodiscard]] Tried<> hold_locks(Connection& holder, std::span<const std::uint32_t> locks,
                                  Timeout timeout = {});
+/// As they were found.
+void give_locks_back(Connection& holder, std::span<const std::uint32_t> locks, Timeout timeout);
 /// Returns once their next holders are sure to be told of a death.
 [[nodiscard]] Tried<> break_locks(Connection& holder, std::span<const std::uint32_t> locks,
                                   Timeout timeout = {});

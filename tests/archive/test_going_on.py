@@ -373,8 +373,9 @@ class Loads(GoingOnTest):
                 holder.await_line("held")
                 load = FDSM, "load", "--dir", folder, "--timeout", "8s", "image"
                 self.assertEqual(attempt(*load)[0], 1)
-            use = "with block.lock(7): print(block.fetch_add(0, 1))"
-            self.assertEqual(self.outsider(folder, use), (0, "5\n"))
+            # A first restore undoes nothing, unless the load has left a checkpoint.
+            use = "with block.lock(7): block.fetch_add(0, 1)\nblock.restore(); print(block.fetch_add(0, 0))"
+            self.assertEqual(self.outsider(folder, use), (0, "6\n"))
 
     def test_a_cluster_in_memory_is_replaced_by_one_in_memory(self):
         self.assert_adds(1, "first", 1, "--durability", "memory")

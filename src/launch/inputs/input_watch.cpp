@@ -93,7 +93,12 @@ class InputWatch::Collector {
       ::poll(&event, 1, -1);
       lock.lock();
       take_reports();
-      while (!unread_.empty()) read_next(lock);
+      for (auto saved_at = std::chrono::steady_clock::now(); !unread_.empty();) {
+        read_next(lock);
+        if (std::chrono::steady_clock::now() - saved_at < between_saves) continue;
+        save();
+        saved_at = std::chrono::steady_clock::now();
+      }
       save();
       idle_.notify_all();
     }
@@ -182,20 +187,20 @@ class InputWatch::Collector {
     const std::uint64_t stamp = stamp_of(path).value_or(file.stamp);
     if (file.varies || (stamp == file.stamp && file.digest != 0)) return;
     file = {stamp};
-    unread_.insert(path);
+    unread_.emplace(fs::file_size(path, ignored_), path);
     unsaved_ = true;
   }
 
   void read_next(std::unique_lock<std::mutex>& lock) {
     constexpr int chunks_between_looks = 64;
-    const std::string path = *unread_.begin();
+    const std::string path = unread_.begin()->second;
     const std::optional<std::uint64_t> stamp = stamp_of(path);
     lock.unlock();
     const std::uint64_t digest = digest_of_file(path, 1, [this, chunks = 0]() mutable {
       if (++chunks % chunks_between_looks == 0) catch_up();
     });
     lock.lock();
-    unread_.erase(path);
+    std::erase_if(unread_, [&](const auto& entry) { return entry.second == path; });
     const auto found = note_.last.files.find(path);
     if (found != note_.last.files.end() && found->second.stamp == stamp && stamp_of(path) == stamp)
       found->second.digest = digest;
@@ -218,7 +223,7 @@ class InputWatch::Collector {
   std::map<std::size_t, std::set<std::string>> read_;
   std::unordered_set<std::size_t> written_;
   std::set<std::string> own_links_;
-  std::set<std::string> unread_;
+  std::set<std::pair<std::uintmax_t, std::string>> unread_;  ///< The smallest first.
   std::set<std::string> read_once_;
   bool runs_commands_ = false;
   bool unsaved_ = false;
