@@ -49,9 +49,9 @@ void Witness::sealed(ShardId shard, Generation generation) {
   newest = std::max(newest, generation);
 }
 
-void Witness::recorded(ShardId shard, const Record& record) {
+void Witness::recorded(NodeId node, ShardId shard, const Record& record) {
   shards_[shard].proposed[record.view.generation] = record.view.seats;
-  Rewind& restore = shards_[shard].restore;
+  Rewind& restore = shards_[shard].restores[node];
   if (record.view.rewind.number > restore.number) restore = record.view.rewind;
   // A farewell has the same view, and lists nothing.
   shards_[shard].chosen.try_emplace(record.view.generation, record.versions);
@@ -69,13 +69,15 @@ std::vector<PageVersion> Witness::saved(ShardId shard, const Layout& layout) con
     if (layout.shard_of(one.page) == shard && one.version.generation == generation && nodes.size() >= quorum)
       versions.push_back(one);
   }
-  // Keepers drop those as they take its record, before the shard opens.
-  if (const Rewind& restore = shards_.at(shard).restore; restore.number > view(shard).rewind.number) {
-    std::erase_if(versions, [&](const PageVersion& one) {
-      return layout.in_block(one.page) && one.version.interval >= restore.checkpoint;
-    });
-  }
   return versions;
+}
+
+bool Witness::undone_at(NodeId node, const PageVersion& saved, const Layout& layout) const {
+  const Shard& shard = shards_.at(layout.shard_of(saved.page));
+  const auto restore = shard.restores.find(node);
+  const bool locks = layout.holds_program_locks(saved.page);
+  return restore != shard.restores.end() && restore->second.number > shard.opened.rewind.number &&
+         (locks || layout.in_block(saved.page)) && saved.version.interval >= restore->second.checkpoint;
 }
 
 View Witness::view(ShardId shard) const {

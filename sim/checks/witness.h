@@ -17,7 +17,7 @@ class Witness {
   void sent(const Batch& batch);
 
   void sealed(ShardId shard, Generation generation);
-  void recorded(ShardId shard, const Record& record);
+  void recorded(NodeId node, ShardId shard, const Record& record);
   void made_durable(NodeId node, const PageVersion& saved, const SharedBytes& bytes);
 
   /// The newest view that has opened.
@@ -30,9 +30,10 @@ class Witness {
   [[nodiscard]] bool unseated(ShardId shard, NodeId node, Generation after, Generation through) const;
   /// How many seats they have in the newest view that has opened, or in one that may yet replace it.
   [[nodiscard]] std::size_t most_seats(ShardId shard, const std::set<NodeId>& nodes) const;
-  /// The versions of the newest record that has opened, and those that have reached three disks since,
-  /// but for any that a restore has begun to undo.
+  /// The versions of the newest record that has opened, and those that have reached three disks since.
   [[nodiscard]] std::vector<PageVersion> saved(ShardId shard, const Layout& layout) const;
+  /// That keeper has dropped the version for a restore after which its shard has yet to open.
+  [[nodiscard]] bool undone_at(NodeId node, const PageVersion& saved, const Layout& layout) const;
   /// How many disks have ever durably held a version in which the word satisfies `shows_write`.
   [[nodiscard]] std::size_t disks_with(Address address,
                                        const std::function<bool(std::uint64_t)>& shows_write) const;
@@ -41,7 +42,7 @@ class Witness {
   struct Shard {
     View opened;
     Generation sealed{};
-    Rewind restore;  ///< The last that a keeper has recorded.
+    std::map<NodeId, Rewind> restores;  ///< The last that each keeper has recorded.
     std::map<Generation, Seats> proposed;
     std::map<Generation, std::vector<PageVersion>> chosen;
     std::map<Incarnation, Generation> admitted;

@@ -236,15 +236,21 @@ Task Job::work(Rank& worker) {
   co_await process.sleep(random_.scaled(2ms));
   Outcome locked{};
   co_await make(worker, process.call(call::Lock{name}), &locked);
+  std::uint64_t& latest = sections_[worker.membership.attempt];
+  const auto require_latest = [&, section = ++latest] {
+    world_.require(section == latest, "locks: a worker stored after its lock was handed on");
+  };
   const std::uint64_t before =
       word_of((co_await process.touch(twin(0).page, Access::read)).bytes, twin(0).word);
   // A holder that loses its lock between its stores leaves half a section, and the next must be told.
   std::uint64_t& unfinished = half_sections_[worker.membership.attempt];
   co_await expect(worker, twin(1), before - (locked == Outcome::holder_died ? unfinished : 0));
   co_await store(worker, twin(0), before + 1);
+  require_latest();
   ++unfinished;
   co_await process.sleep(random_.scaled(50ms));
   co_await store(worker, twin(1), before + 1);
+  require_latest();
   unfinished = 0;
   co_await make(worker, process.call(call::Unlock{name}));
 }

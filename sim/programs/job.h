@@ -122,7 +122,8 @@ class Job final : public Workload {
   std::deque<Rank> ranks_;
   /// By attempt: the workers that have made only their first store, since one last made its second.
   std::map<std::uint32_t, std::uint64_t> half_sections_;
-  std::deque<Rank> workers_;  ///< The ranks' other processes.
+  std::map<std::uint32_t, std::uint64_t> sections_;  ///< By attempt: those that workers have begun.
+  std::deque<Rank> workers_;                         ///< The ranks' other processes.
   std::uint32_t attempt_ = 0;
   std::uint32_t concluded_ = 0;  ///< An attempt whose ranks are all done.
   Process* launcher_ = nullptr;

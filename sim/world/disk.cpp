@@ -41,7 +41,7 @@ void FakeDisk::put_seal(ShardId shard, Generation sealed, const Era& era, const 
 void FakeDisk::put_record(ShardId shard, const Record& record) {
   if (world_.tracing()) machine_.trace("disk record s{} {}", raw(shard), show(record));
   append(Accept{shard, record});
-  if (!reached_) machine_.cluster().witness().recorded(shard, record);
+  if (!reached_) machine_.cluster().witness().recorded(machine_.id(), shard, record);
 }
 
 void FakeDisk::put_handovers(std::uint32_t count) {

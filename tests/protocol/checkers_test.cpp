@@ -79,13 +79,15 @@ TEST(Witness, ExpectsCopiesOfAllThatARestoreUnderWayKeeps) {
   const View opened{.generation = Generation{5}};
   const PageVersion before{PageId{1}, {opened.generation, 1, 24}};
   const PageVersion after{PageId{1}, {opened.generation, 2, 25}};
-  witness.recorded(ShardId{0}, {.view = opened, .versions = {before, after}});
+  witness.recorded(NodeId{0}, ShardId{0}, {.view = opened, .versions = {before, after}});
   witness.sent({.casual = {msg::Open{.shard = ShardId{0}, .view = opened}}});
-  witness.recorded(ShardId{0}, {.view = {.generation = Generation{6}}});
-  EXPECT_EQ(witness.saved(ShardId{0}, layout), (std::vector{before, after}));
-  witness.recorded(ShardId{0},
+  witness.recorded(NodeId{0}, ShardId{0}, {.view = {.generation = Generation{6}}});
+  EXPECT_FALSE(witness.undone_at(NodeId{0}, after, layout));
+  witness.recorded(NodeId{0}, ShardId{0},
                    {.view = {.generation = Generation{7}, .rewind = {.number = 1, .checkpoint = 25}}});
-  EXPECT_EQ(witness.saved(ShardId{0}, layout), std::vector{before});
+  EXPECT_TRUE(witness.undone_at(NodeId{0}, after, layout));
+  EXPECT_FALSE(witness.undone_at(NodeId{0}, before, layout));
+  EXPECT_FALSE(witness.undone_at(NodeId{1}, after, layout));
 }
 
 TEST(Simulator, SeedReplaysExactly) {

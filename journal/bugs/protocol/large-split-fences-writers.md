@@ -113,3 +113,5 @@ at a pace that follows the hop's round trip. And late answers from four machines
 
 `Cuts.ASlowBridgeIsNotFloodedEither` checks the queue and the writers. Leases still lapse while the bridge is being found, so it stays a known issue.
 A relayed batch may wait a third of a round trip for its packet, and longer behind a queue.
+
+With 132 real nodes on three cores, in three rounds each, 3 of 72 writers ended before and none after. That is too few to establish a difference.
