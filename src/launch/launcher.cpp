@@ -64,8 +64,6 @@ Launcher::Launcher(Supervisor& supervisor, Order order, const Whereabouts& where
       bell_(supervisor,
             [this](Connection& connection) { return listen_for_bell(connection, supervisor_.wakeup()); }) {
   supervisor.on_stop([this] { link_.interrupt(); });
-  if (bool& doubt = order_.batch_job.made_series)
-    doubt = !input_watch_.means_last_of(whereabouts_.runs_in_series(site_));
 }
 
 Result<Ending> Launcher::run() {
@@ -463,7 +461,7 @@ Tried<> Launcher::start_attempt() {
 
 void Launcher::look_at_input_files() {
   if (vouches_for_inputs(order_)) return;
-  const RunInputs last = input_watch_.last_run();
+  const InputNote last = input_watch_.last_run();
   order_.changed_input = {last.job_id, last.changed_file()};
 }
 
@@ -489,8 +487,7 @@ Tried<> Launcher::take_up_attempt() {
       input_noted_in_ == attempt ? std::nullopt : std::optional{InputMark{record_.input}}};
   const auto start_ranks = [&](RankInput input) {
     if (has_rank_zero && record_.filling == 0) {
-      std::ranges::copy(input_watch_.follow(record_.job_id, whereabouts_.runs_in_series(site_)),
-                        std::back_inserter(input.environment));
+      std::ranges::copy(input_watch_.follow(record_.job_id), std::back_inserter(input.environment));
     }
     return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
   };

@@ -175,11 +175,13 @@ print("total %d" % words[0])
         self.assertEqual(self.outsider(f"print(block.read({FAR}, 1)[0])"), (0, "1\n"))
 
     def test_a_half_step_that_was_kept_stays_until_the_program_restores(self):
-        code = "if os.path.exists('tried'): block.checkpoint(2); sys.exit(10 + int(words[0]))" + HALF_A_STEP
-        self.assertEqual(self.job(code)[0], 3)
-        self.assert_done(self.dump("--accept-loss"))
-        status, output = self.job(code, "--resume")
-        self.assertEqual(status, 12, output)
+        for first in "", "block.checkpoint(2); ":
+            (self.folder / "tried").unlink(missing_ok=True)
+            code = f"if os.path.exists('tried'): {first}sys.exit(10 + int(words[0]))" + HALF_A_STEP
+            self.assertEqual(self.job(code, "--fresh")[0], 3)
+            self.assert_done(self.dump("--accept-loss"))
+            status, output = self.job(code, "--resume")
+            self.assertEqual(status, 12, output)
 
     def test_a_write_after_the_start_ends_only_a_run_that_restores(self):
         waits = f"words[{FAR // 8} + 1] = 1\nprint('ready', flush=True)\n"

@@ -116,13 +116,6 @@ class Submissions(BatchTest):
         for options in "", "--continue", "--fresh":
             self.assert_runs_nothing(1, "one of several runs", self.requeued(options))
 
-    def test_one_that_skips_its_finished_runs_goes_on(self):
-        self.stop_file.touch()
-        job = self.start(around="; CASE=a {0} >first 2>&1; rm -r run stop; CASE=b exec {0}")
-        saved = self.signal_launcher(job)
-        self.assert_runs_nothing(1, "one of several runs", self.requeued(CASE="a"))
-        self.assert_goes_on(saved, self.requeued(CASE="b"))
-
     def test_a_chain_erases_once_and_does_not_run_its_finished_job_again(self):
         saved = self.signal_launcher(self.member(1, "--fresh"))
         self.assert_goes_on(saved, self.member(2, "--fresh"))

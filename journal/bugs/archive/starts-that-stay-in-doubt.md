@@ -10,7 +10,7 @@ Each has a test that is expected to fail. In each, two histories give the decidi
 Both were run. The new hosts could see three files, with the same bytes in each: the program, the host file and the key. Arguments and peers were the same too, so no rule starts the first and refuses the second. Under Slurm the scheduler chooses the hosts, so there both are refused. With a host file the user has chosen them.
 Nothing is lost: the checkpoint stays on the old hosts, and the new run is whole. The first host says that it starts from the beginning.
 
-## `alike-runs-refuse-requeue`
+## `skipping-sweep-refused`
 
 1. A script repeats one command in a folder that it removes, and skips the runs that are done. It is requeued in the second, which must go on.
 2. The same script does not skip. Its first line must not take the second run's checkpoint.

@@ -172,10 +172,6 @@ void Whereabouts::tell(const Site& site, Order& order) const {
       series.cluster == site.config.id || (series.cluster != 0 && order.later_run.empty());
 }
 
-std::size_t Whereabouts::runs_in_series(const Site& site) const {
-  return Series::from(series_note(site)).runs;
-}
-
 fs::path Whereabouts::input_note(const Site& site) const {
   if (order_.batch_job.id == 0 && !order_.is_unit) return {};
   return place_.empty() ? site.folder.root / ".fdsm-inputs"

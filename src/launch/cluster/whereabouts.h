@@ -20,8 +20,6 @@ class Whereabouts {
   [[nodiscard]] Result<> check_may_begin(const Site& site) const;
   /// Puts into the order what speaks against starting over, or going on, on this cluster.
   void tell(const Site& site, Order& order) const;
-  /// How many the batch job has made with this command and folder.
-  [[nodiscard]] std::size_t runs_in_series(const Site& site) const;
   /// See InputNote. Empty for a job that goes on only when asked.
   [[nodiscard]] std::filesystem::path input_note(const Site& site) const;
   /// Before this host joins a run. The note lasts as long as the result does.

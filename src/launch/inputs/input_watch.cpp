@@ -62,7 +62,7 @@ class InputWatch::Collector {
     const std::scoped_lock lock{mutex_};
     note_ = std::move(note);
     read_.clear();
-    for (auto& [path, file] : note_.last.files) restamp(path, file);
+    for (auto& [path, file] : note_.files) restamp(path, file);
     unsaved_ = true;
     save();
     wake();
@@ -125,10 +125,10 @@ class InputWatch::Collector {
       const std::string path = without_dots(report.substr(1));
       if (use == FileUse::unseen) {
         runs_commands_ = true;
-        for (auto& [name, file] : note_.last.files) set_aside(file);
+        for (auto& [name, file] : note_.files) set_aside(file);
       } else if (use == FileUse::linked) {
         own_links_.insert(path);
-        if (note_.last.files.contains(path)) set_aside(note_.last.files[path]);
+        if (note_.files.contains(path)) set_aside(note_.files[path]);
       } else if (use == FileUse::either || use == FileUse::left_as_found) {
         note_either(path, use == FileUse::either);
       } else if (seen.insert(report).second) {
@@ -148,7 +148,7 @@ class InputWatch::Collector {
         own_links_.contains(given) ? fs::weakly_canonical(given, ignored_).string() : given;
     if (!may_be_input(path, here_) && !may_be_input(path, working_folder())) return;
     if (!stamp_of(path)) return;
-    InputFile& file = note_.last.files[path];
+    InputFile& file = note_.files[path];
     const auto names = names_of(path);
     if (read_[names.front()].contains(path) && stamp_of(path) != file.stamp) written_.insert(names.front());
     if (was_written(names)) set_aside(file);
@@ -166,18 +166,17 @@ class InputWatch::Collector {
     const int holders = open_for_either_[name] += opens ? 1 : -1;
     for (const std::string& alias : read_[name]) {
       const bool varies = holders != 0 || was_written(names_of(alias));
-      unsaved_ = std::exchange(note_.last.files[alias].varies, varies) != varies || unsaved_;
-      restamp(alias, note_.last.files[alias]);
+      unsaved_ = std::exchange(note_.files[alias].varies, varies) != varies || unsaved_;
+      restamp(alias, note_.files[alias]);
     }
   }
 
   void note_written(const std::string& path) {
-    if (const auto found = note_.last.files.find(path); found != note_.last.files.end())
-      set_aside(found->second);
+    if (const auto found = note_.files.find(path); found != note_.files.end()) set_aside(found->second);
     for (const std::size_t name : names_of(path)) {
       written_.insert(name);
       if (!read_.contains(name)) continue;
-      for (const std::string& alias : read_.at(name)) set_aside(note_.last.files[alias]);
+      for (const std::string& alias : read_.at(name)) set_aside(note_.files[alias]);
     }
   }
 
@@ -201,11 +200,11 @@ class InputWatch::Collector {
     });
     lock.lock();
     std::erase_if(unread_, [&](const auto& entry) { return entry.second == path; });
-    const auto found = note_.last.files.find(path);
-    if (found != note_.last.files.end() && found->second.stamp == stamp && stamp_of(path) == stamp)
+    const auto found = note_.files.find(path);
+    if (found != note_.files.end() && found->second.stamp == stamp && stamp_of(path) == stamp)
       found->second.digest = digest;
     // One that never rests would be read for ever.
-    if (found != note_.last.files.end() && read_once_.insert(path).second) restamp(path, found->second);
+    if (found != note_.files.end() && read_once_.insert(path).second) restamp(path, found->second);
     unsaved_ = true;
     take_reports();
   }
@@ -230,21 +229,11 @@ class InputWatch::Collector {
   bool ended_ = false;
 };
 
-InputWatch::InputWatch(fs::path note)
-    : note_(std::move(note)), given_(note_.empty() ? GivenInputs{} : GivenInputs::of_this_process()) {}
-
 InputWatch::~InputWatch() {
   if (collector_) collector_->end();
 }
 
-bool InputWatch::means_last_of(std::size_t runs) const {
-  const InputNote note = InputNote::from(note_);
-  return note.earlier.size() + 1 == runs && note.singles_out_last(given_);
-}
-
-RunInputs InputWatch::last_run() const { return InputNote::from(note_).last; }
-
-std::vector<std::string> InputWatch::follow(std::uint64_t job_id, std::size_t number_in_series) {
+std::vector<std::string> InputWatch::follow(std::uint64_t job_id) {
   if (!collector_) {
     std::array<int, 2> ends{};
     if (note_.empty() || ::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return {};
@@ -255,7 +244,7 @@ std::vector<std::string> InputWatch::follow(std::uint64_t job_id, std::size_t nu
   }
   collector_->catch_up();
   InputNote note = InputNote::from(note_);
-  if (note.last.job_id != job_id) note.begin_run(job_id, given_, number_in_series);
+  if (note.job_id != job_id) note = {job_id};
   collector_->begin(std::move(note));
   return {fmt::format("{}=/proc/{}/fd/{}", job::opened_files_variable, ::getpid(), collector_->inlet())};
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "launch/inputs/input_note.h"
 
@@ -10,24 +11,21 @@ namespace fdsm::launch {
 class InputWatch {
  public:
   /// With an empty path it does nothing.
-  explicit InputWatch(std::filesystem::path note);
+  explicit InputWatch(std::filesystem::path note) : note_(std::move(note)) {}
   /// Waits briefly for files that are still being read.
   ~InputWatch();
   InputWatch(const InputWatch&) = delete;
   InputWatch& operator=(const InputWatch&) = delete;
 
-  /// Whether this start means the last of the so many runs that its batch job has made.
-  [[nodiscard]] bool means_last_of(std::size_t runs) const;
-  [[nodiscard]] RunInputs last_run() const;
+  [[nodiscard]] InputNote last_run() const { return InputNote::from(note_); }
   /// Before ranks start. The files that the job has read count as they are now. Returns what to add to the
   /// ranks' environment.
-  [[nodiscard]] std::vector<std::string> follow(std::uint64_t job_id, std::size_t number_in_series);
+  [[nodiscard]] std::vector<std::string> follow(std::uint64_t job_id);
 
  private:
   class Collector;
 
   std::filesystem::path note_;
-  GivenInputs given_;
   std::shared_ptr<Collector> collector_;
 };
 
