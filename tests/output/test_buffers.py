@@ -197,7 +197,7 @@ class Buffers(ModelTest):
             import tables
             step = block.restore(); file = tables.open_file("out", "a")
             table = file.root.steps if step else file.create_table("/", "steps", {"x": tables.Int64Col()})
-            table.truncate(step)
+            table.truncate(step), table.row, __import__("gc").freeze()
             count_to_six(step, lambda x: (table.row.__setitem__("x", int(x)), table.row.append()))
             file.flush()
             assert list(table.col("x")) == [1, 2, 3, 4, 5, 6]

@@ -182,11 +182,19 @@ class Cuts(ModelTest):
         self.job(code), self.job(("false",), "--resume", status=1), self.job(code, "--resume")
         self.assertEqual((self.text("part1"), self.text("part2")), ("1", "2"))
 
-    def test_outside_a_job_a_rotation_stays_unless_a_kill_has_followed(self):
+    def test_a_failed_jobs_rotation_is_refused_once_another_command_has_failed_too(self):
+        code = python("""
+            block.keep_file("log"), block.restore()
+            append("log", "1"), block.checkpoint(1), os.rename("log", "part"), sys.exit(3)
+            """)
+        self.job(code, status=3), self.job(("false",), "--resume", status=1)
+        self.assertIn("has been rotated", self.job(code, "--resume", status=1))
+
+    def test_outside_a_job_a_rotation_stays_unless_a_failure_has_followed(self):
         model = python("""
             block.keep_file("log"); step = block.restore() + 1
             append("log", str(step)), block.checkpoint(step), os.rename("log", f"part{step}")
-            step == 2 and die_once()
+            step == 2 and (block.close(), sys.exit(1))
             """)
         with cluster(self.folder / "c", 5):
             alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}", *model

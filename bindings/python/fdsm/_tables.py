@@ -61,6 +61,8 @@ def flush_tables() -> None:
         return
     tables = sys.modules["tables"]
     rows = list(tracked(partial(operator.is_, tables.tableextension.Row)))
+    # The collector does not list what gc.freeze() has set apart.
+    rows += [vars(node).get("row") for file in _files() for node in [*file._node_manager.registry.values()]]
     for row in (row for row in rows if row is not None):
         try:
             table = row.table

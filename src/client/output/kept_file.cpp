@@ -70,16 +70,19 @@ enum class Past : std::uint8_t {
   ended,    ///< Their program or job has ended well, and may have put the file away.
   stopped,  ///< As `failed`, but its user has had the file since.
   failed,
-  unknown,  ///< They ran on another cluster, or outside a job.
+  unknown,  ///< The job record does not tell.
 };
 
-Past past_of(const FileNote& note, const Attachment& self, const job::JobRecord& job) {
+Past past_of(const std::filesystem::path& path, const FileNote& note, const Attachment& self,
+             const job::JobRecord& job) {
+  const Past unrecorded = rotations::has_good_exit(path) ? Past::ended : Past::unknown;
   const bool is_same_job = note.job == static_cast<std::uint32_t>(job.job_id);
-  if (!job.active()) return note.job == 0 ? Past::unknown : Past::ended;
-  if (note.restore[0] != cluster_of(self)) return is_same_job ? Past::unknown : Past::ended;
+  if (!job.active()) return unrecorded;
+  if (note.restore[0] != cluster_of(self)) return is_same_job ? Past::unknown : unrecorded;
   if (is_of_this_run(note, self, job)) return note.restore[1] != job.attempt ? Past::failed : Past::ended;
   const bool is_of_last_run = note.restore[1] + job.attempts == job.attempt;
-  if (job.previous_state == job::State::finished || !(is_same_job || is_of_last_run)) return Past::ended;
+  if (job.previous_state == job::State::finished) return Past::ended;
+  if (!is_same_job && !is_of_last_run) return unrecorded;
   return job.previous_status == job::stopped_status ? Past::stopped : Past::failed;
 }
 
@@ -196,7 +199,7 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
       [&](FileNote& noted, std::optional<std::uint64_t> others_first) -> Checked<void> {
         const std::array<std::uint64_t, 3> restore{cluster_of(self), job.attempt, job.restore};
         const bool same_run = is_of_this_run(noted, self, job);
-        const Past past = past_of(noted, self, job);
+        const Past past = past_of(path_, noted, self, job);
         noted.job = job.active() ? static_cast<std::uint32_t>(job.job_id) : 0;
         if (std::exchange(noted.restore, restore) == restore) return {};
         auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));

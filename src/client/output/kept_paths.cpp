@@ -7,7 +7,6 @@
 #include "client/connection/process.h"
 #include "client/output/flushing.h"
 #include "client/output/rotations.h"
-#include "job/participant.h"
 
 namespace fdsm {
 namespace {
@@ -94,9 +93,6 @@ Result<> KeptPath::sync_all() {
   for (KeptPath* kept = newest; kept != nullptr; kept = kept->older_) {
     const auto file = AppendedFile::open(kept->path_, O_RDONLY);
     if (Result<> whole = file ? kept->sync(*file) : kept->check(); result) result = std::move(whole);
-    // Outside a job, nothing else says that the steps have ended well.
-    if (result && !job::Ticket::from_environment() && rotations::has_any_since(kept->path_, 0))
-      result = rotations::forget(kept->path_);
   }
   return result;
 }
@@ -112,6 +108,8 @@ void KeptPath::check_exit(int status, void* /*nothing*/) {
   if (status != 0 || keeper != ::getpid()) return;
   std::ignore = flushing::flush_c_files();
   const Result<> whole = sync_all();
+  for (const KeptPath* kept = newest; whole && kept != nullptr; kept = kept->older_)
+    rotations::note_good_exit(kept->path_);
   if (whole) return;
   say("this process fails: ", whole.error().message);
   ::_exit(EXIT_FAILURE);

@@ -29,7 +29,8 @@ struct Move {
 
   std::array<char, 8> format{'f', 'd', 'm', 'o', 'v', 'e', '1', '\n'};
   std::uint64_t mark = 0;
-  std::uint32_t is_kept = 0;  ///< Or else an older file has made way.
+  std::uint16_t is_kept = 0;  ///< Or else an older file has made way.
+  std::uint16_t has_good_exit = 0;
   Stage stage = Stage::made;
   std::uint64_t inode = 0;  ///< Zero at the start of a list.
   std::uint64_t length = 0;
@@ -128,7 +129,7 @@ int rename_with(int from_folder, const char* from_name, int to_folder, const cha
   const bool is_kept =
       KeptPath::find([&](const KeptPath& kept) { return kept.path().native() == from; }) != nullptr;
   const Move move{.mark = random_name(),
-                  .is_kept = is_kept ? 1U : 0U,
+                  .is_kept = static_cast<std::uint16_t>(is_kept),
                   .inode = file.st_ino,
                   .length = static_cast<std::uint64_t>(file.st_size),
                   .from_bytes = static_cast<std::uint32_t>(from.size()),
@@ -188,6 +189,18 @@ std::uint64_t mark_of(const fs::path& kept) {
   struct stat folder{};
   ::stat(kept.parent_path().c_str(), &folder);
   return (last_in(open_list(kept)).first.mark & ~folder_bits) | (folder.st_ino & folder_bits);
+}
+
+void note_good_exit(const fs::path& kept) {
+  const Fd list = open_list(kept);
+  auto [last, end] = last_in(list);
+  last.has_good_exit = 1;
+  if (last.inode != 0 && write_at(list.get(), end - sizeof(Move), stored(last))) ::fdatasync(list.get());
+}
+
+bool has_good_exit(const fs::path& kept) {
+  const Move last = last_in(open_list(kept)).first;
+  return last.inode == 0 || last.has_good_exit != 0;
 }
 
 bool has_any_since(const fs::path& kept, std::uint64_t mark) {

@@ -16,6 +16,10 @@ void watch();
 [[nodiscard]] std::uint64_t mark_of(const std::filesystem::path& kept);
 [[nodiscard]] bool has_any_since(const std::filesystem::path& kept, std::uint64_t mark);
 
+/// A process that keeps the file exits with 0. That holds until the next rotation.
+void note_good_exit(const std::filesystem::path& kept);
+[[nodiscard]] bool has_good_exit(const std::filesystem::path& kept);
+
 /// Moves or copies that file to the place of the kept one.
 using BringBack = std::function<Result<>(const std::filesystem::path& rotated)>;
 /// The latest first, with the older files that had made way. False if one is not where it was put.
