@@ -118,7 +118,7 @@ int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {
     const call::Checkpoint made{.purpose = call.purpose,
                                 .occasion = occasion,
                                 .copies = copies_of(call),
-                                .has_functions = has_functions()};
+                                .has_functions = has_functions() || has_named_streams()};
     return see_out(self, call, call.all_have_come ? answer_node(self, made) : ask_node(self, made));
   });
   const bool stays_open = code == FDSM_UNKNOWN || (code == FDSM_UNAVAILABLE && call.begun);

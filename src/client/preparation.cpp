@@ -38,9 +38,11 @@ int prepare(const std::string& refusal, const std::function<Result<>()>& stages)
 }
 
 // Each stage may write into the buffers of the next.
-int run_and_flush(const std::vector<Callback>& callbacks, std::size_t processes, bool joins_anyway) {
+int run_and_flush(bool runs_functions, std::size_t processes, bool joins_anyway) {
   const auto by_itself = [&]() -> Result<> {
-    for (const Callback& callback : callbacks) FDSM_TRY(run(callback, "fdsm_before_checkpoint"));
+    if (!runs_functions) return flushing::flush_output();
+    for (const Callback& callback : all_of(&Preparations::callbacks))
+      FDSM_TRY(run(callback, "fdsm_before_checkpoint"));
     FDSM_TRY(flush_named_streams());
     return flushing::flush_output();
   };
@@ -54,14 +56,15 @@ int run_and_flush(const std::vector<Callback>& callbacks, std::size_t processes,
 }  // namespace
 
 bool has_functions() { return !all_of(&Preparations::callbacks).empty(); }
+bool has_named_streams() { return !all_of(&Preparations::flushes).empty(); }
 bool is_preparing() { return prepares; }
 
 int prepare_checkpoint(std::size_t processes, bool joins_anyway) {
   if (prepares) return fail(Outcome::invalid, "a function that runs before a checkpoint cannot take one");
-  return run_and_flush(all_of(&Preparations::callbacks), processes, joins_anyway);
+  return run_and_flush(/*runs_functions=*/true, processes, joins_anyway);
 }
 
-int flush_again(std::size_t processes) { return run_and_flush({}, processes, true); }
+int flush_again(std::size_t processes) { return run_and_flush(/*runs_functions=*/false, processes, true); }
 
 int prepare_cut(bool has_stepped) {
   const auto callbacks =

@@ -32,6 +32,8 @@ struct Preparations {
 [[nodiscard]] int prepare_cut(bool has_stepped);
 /// Whether fdsm_before_checkpoint has given any handle one.
 [[nodiscard]] bool has_functions();
+/// The same for fdsm_keep_stream.
+[[nodiscard]] bool has_named_streams();
 /// Whether this thread is in the middle of a preparation.
 [[nodiscard]] bool is_preparing();
 

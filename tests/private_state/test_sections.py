@@ -37,6 +37,7 @@ class Sections(ScriptTest):
                 ++*taken, fclose(fopen("began", "w")), usleep(100000), ++done, fputc('x', lines);
               }
             }
+            static int flush_once(void* unused) { return done++; }
             int main(void) {
               uint64_t step; pthread_t helper;
               CHECK(!fdsm_attach(0, &dsm) && !fdsm_map(dsm, (void**)&taken));
@@ -45,6 +46,7 @@ class Sections(ScriptTest):
               CHECK((!helps || !fdsm_keep_file(dsm, "log")) && !fdsm_restore(dsm, &step));
               if (helps) lines = fopen("log", "a");
               if (step == 1) return helps && !(done > 0 && done == *taken && done == ftell(lines));
+              if (!helps) CHECK(!fdsm_keep_stream(dsm, "other", flush_once, 0)), done = 0;
               if (helps) pthread_create(&helper, 0, help, 0);
               while (!helps && access("began", F_OK)) usleep(1000);
               CHECK(!fdsm_checkpoint(dsm, 1));
