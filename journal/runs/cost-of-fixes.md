@@ -21,4 +21,13 @@ Both new medians lie within the old range. Runs of ten seconds neither show nor 
 | `--checkpoint-every 1`, steps an hour | 14,908; 13,307; 14,691; 14,224 | 13,716; 13,647; 14,107; 13,467 | 0.95 |
 | Four ranks with eight protected variables of 512 KB, of which one changes in each step: ms a checkpoint | 7.84; 7.65; 7.31; 7.57 | 9.36; 8.10; 7.32; 7.63 | 1.03 |
 
+0ceac85 against 6845e1a, likewise:
+
+| options | 0ceac85 | 6845e1a | ratio of medians |
+| --- | --- | --- | --- |
+| `--checkpoint-every auto` | 40,862; 59,872; 51,044 | 52,884; 52,920; 58,839 | 1.04 |
+| `--checkpoint-every 1` | 11,755; 11,913; 13,369 | 15,315; 13,544; 13,445 | 1.14 |
+
+The release's first run lost 20 processor seconds to its host, so this shows no gain either.
+
 Not measured: each fix by itself, restarts, tiled arrays, checkpoints with kept files, archives, and a cold start of many hosts.

@@ -2,6 +2,7 @@
 
 import unittest
 
+from known_issue import known_issue
 from models import ModelTest, python
 
 FORTRAN_LOG = """
@@ -208,8 +209,12 @@ class Buffers(ModelTest):
             step = block.restore(); table = tables.open_file("out", "a").root.steps
             rows = table.iterrows(step, 6)
             count_to_six(step, lambda x: (next(rows).__setitem__("x", 7), rows.update()))
-            assert list(table.col("x")) == [7] * 6
+            list(rows), table.flush()
+            print(*table.col("x"), file=open("updated", "w"), flush=True)
             """), "--fresh")
+        updated = (self.folder / "updated").read_text().split()
+        with known_issue("pytables-updates-lost"):
+            self.assertEqual(updated, ["7"] * 6)
 
     def test_a_static_fortran_runtime_is_flushed(self):
         self.job(self.build("model.f90", FORTRAN_LOG, "-static-libgfortran"))

@@ -182,6 +182,14 @@ class Cuts(ModelTest):
         self.job(code), self.job(("false",), "--resume", status=1), self.job(code, "--resume")
         self.assertEqual((self.text("part1"), self.text("part2")), ("1", "2"))
 
+    def test_a_renumbered_file_stays_if_its_namesake_has_not_been_rotated(self):
+        self.job(python("""
+            block.keep_file("out.csv")
+            if block.restore() == 0:
+                block.checkpoint(1), append("out_0.csv", "2"), os.rename("out_0.csv", "out_2.csv"), die_once()
+            """))
+        self.assertEqual([path.name for path in self.folder.glob("out_*")], ["out_2.csv"])
+
     def test_a_failed_jobs_rotation_is_refused_once_another_command_has_failed_too(self):
         code = python("""
             block.keep_file("log"), block.restore()

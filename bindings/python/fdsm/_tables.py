@@ -21,28 +21,6 @@ def _files() -> list[Any]:
 os.register_at_fork(after_in_child=lambda: _inherited.extend(_files()))
 
 
-class _Counted(Exception):
-    pass
-
-
-def _has_updates(row: Any, table: Any) -> bool:
-    """A row tells their number only to the method that would write them."""
-    def count(number: int, *rest: object) -> object:
-        if threading.get_ident() == asker:
-            raise _Counted(number)
-        return write(number, *rest)
-
-    asker, write = threading.get_ident(), table._update_elements
-    vars(table)["_update_elements"] = count
-    try:
-        row._flush_mod_rows()
-    except _Counted as counted:
-        return bool(counted.args[0])
-    finally:
-        del vars(table)["_update_elements"]
-    return False
-
-
 def _may_flush(table: Any) -> bool:
     choice = os.environ.get("FDSM_FLUSH")
     is_alone = sum(thread.name != WATCHER for thread in threading.enumerate()) == 1
@@ -70,9 +48,6 @@ def flush_tables() -> None:
             continue
         if not isinstance(table, tables.Table):
             continue
-        if _has_updates(row, table) and _may_flush(table):
-            row._flush_mod_rows()
-            table._mark_columns_as_dirty(table.colpathnames)
         if row._get_unsaved_nrows() and _may_flush(table):
             row._flush_buffered_rows()
             table.flush()

@@ -11,3 +11,5 @@
 **Test.** `output.buffers`, `test_rows_that_pytables_holds_*`.
 
 **Cost.** While such a file is open for writing, each checkpoint searches the collector's objects for rows.
+
+**Built, and taken out.** The same for `row.update()`, which stays open as `pytables-updates-lost`. A loop that was left by `break` looks like one that is under way, and its old updates were written over later ones. Marking the columns as changed also spoilt indexes that were in use.

@@ -211,6 +211,7 @@ bool has_any_since(const fs::path& kept, std::uint64_t mark) {
 // A kill may come anywhere in this, and the next restore goes on from there.
 Result<bool> take_back(const fs::path& kept, std::uint64_t mark, const BringBack& bring_back) {
   const Fd list = open_list(kept);
+  bool rotation_follows = false;
   for (std::uint64_t before = UINT64_MAX;;) {
     auto [last, end] = last_in(list, before);
     if (last.inode == 0 || last.has(mark)) return true;
@@ -225,9 +226,11 @@ Result<bool> take_back(const fs::path& kept, std::uint64_t mark, const BringBack
       const bool done = write_at(list.get(), at, stored(move)) && ::fdatasync(list.get()) == 0;
       return done ? Result<>{} : fail_errno("cannot write " + beside(kept, ending).string());
     };
+    rotation_follows = rotation_follows || last.is_kept != 0;
     if (last.stage == Move::Stage::taken_back) continue;
     if (last.is_kept == 0) {
-      if (is_away() && ::access(from.c_str(), F_OK) != 0) FDSM_TRY(rotations::move(to, from));
+      const bool made_way = rotation_follows || from.starts_with(kept.native() + ".");
+      if (made_way && is_away() && ::access(from.c_str(), F_OK) != 0) FDSM_TRY(rotations::move(to, from));
     } else if (last.stage == Move::Stage::made) {
       if (from != kept || !(is_away() || last.lies_at(from))) return false;
       if (is_away()) FDSM_TRY(bring_back(to).and_then([&] { return note(Move::Stage::copied_back); }));
