@@ -109,6 +109,49 @@ TEST(KnownLimits, AfterAPowerCutThatMachineMayHaveTakenThreeSeatsSince) {
   EXPECT_EQ(read_without_a_large_machine(true), std::nullopt);
 }
 
+/// Seven new machines of three nodes lose power. One that has none of the keepers stays down.
+bool new_cluster_starts_without_a_machine(bool written, std::uint64_t seed) {
+  Story story{21, seed, 1, 3};
+  const std::vector<NodeId> keepers = story.keepers();
+  const auto machine_of = [&](NodeId node) { return story.cluster().hosts()[raw(node)].machine; };
+  std::set<std::uint32_t> unused{0, 1, 2, 3, 4, 5, 6};
+  for (const NodeId keeper : keepers) unused.erase(machine_of(keeper));
+  EXPECT_TRUE(!written || story.write(keepers[0], 7));
+  story.wait(3s);
+  for (Machine& node : story.cluster().machines()) node.crash();
+  for (Machine& node : story.cluster().machines()) {
+    if (machine_of(node.id()) != *unused.begin()) node.start();
+  }
+  const bool served = story.read(keepers[0], 30s).has_value();
+  for (Machine& node : story.cluster().machines()) {
+    if (!node.up()) node.start();
+  }
+  EXPECT_EQ(story.read(keepers[0], 10s), written ? 7U : 0U);
+  return served;
+}
+
+TEST(KnownLimits, AShardThatWasNeverWrittenStartsWithoutAMachineToo) {
+  // A crash keeps unsynced writes by chance, and all five keepers must lose theirs.
+  std::uint64_t seed = 1;
+  while (seed < 300 && new_cluster_starts_without_a_machine(false, seed)) ++seed;
+  EXPECT_TRUE(new_cluster_starts_without_a_machine(true, seed));
+  KNOWN_ISSUE("unsynced-opening-blocks-start", new_cluster_starts_without_a_machine(false, seed));
+}
+
+TEST(KnownLimits, ARetirementEndsAlthoughThreeDisksAreSlow) {
+  Story story{6};
+  const std::vector<NodeId> keepers = story.keepers();
+  ASSERT_TRUE(story.write(keepers[1], 7));
+  story.wait(1s);
+  for (const NodeId slow : std::span{keepers}.last(3)) story.host(slow).disk().latency = 2 * Story::lease;
+  story.cluster().retire(keepers[4]);
+  story.wait(30s);
+  KNOWN_ISSUE("slow-disks-withdraw-for-ever", story.becomes_whole(keepers[1]));
+  for (const NodeId keeper : keepers) story.host(keeper).disk().latency = 1ms;
+  EXPECT_TRUE(story.becomes_whole(keepers[1]));
+  EXPECT_EQ(story.read(keepers[1], 10s), 7U);
+}
+
 /// The steward, a keeper and the newcomer are cut off from the other three as that message goes out. Gives
 /// one host of the new set's side, and one of the old set's.
 template <class Step>
