@@ -4,7 +4,7 @@ import unittest
 
 from known_issue import known_issue
 from models import ModelTest, python
-from user import attempt, run
+from user import attempt, cluster, run, socket_of
 
 
 class KnownIssues(ModelTest):
@@ -64,6 +64,48 @@ class KnownIssues(ModelTest):
         output = run(*pipeline, *self.launcher(), *model, cwd=self.folder)
         with known_issue("piped-log-not-kept"):
             self.assertTrue(self.text() == "1 2 3 4 5 6\n" or "cannot be kept" in output, self.text())
+
+    def test_outside_a_job_a_log_is_renamed_between_a_detach_and_an_exec(self):
+        model = python("""
+            block.keep_file("log"); step = block.restore() + 1
+            append("log", str(step)), block.checkpoint(step), block.close()
+            os.rename("log", f"part{step}"), os.execlp("true", "true")
+            """)
+        with cluster(self.folder / "c", 5):
+            alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}", *model
+            run(*alone, cwd=self.folder)
+            status, output = attempt(*alone, cwd=self.folder)
+        self.assertTrue(status == 0 or "has been rotated" in output, output)
+        with known_issue("lone-worker-rotation-refused"):
+            self.assertEqual(status, 0, output)
+
+    def test_a_restore_ends_while_a_thread_that_holds_a_kept_stream_takes_a_lock(self):
+        source = """
+            #include <pthread.h>
+            static fdsm_t* dsm; static FILE* lines; static _Atomic long* word;
+            static void give_up(int number) { _exit(7); }
+            static void* help(void* unused) {
+              flockfile(lines), fputs("to be cut", lines), fflush(lines);
+              for (*word = 1; *word;) usleep(1000);
+              CHECK(!fdsm_lock(dsm, 1) && !fdsm_unlock(dsm, 1));
+              return funlockfile(lines), unused;
+            }
+            int main(void) {
+              pthread_t thread;
+              CHECK(!fdsm_attach(0, &dsm) && !fdsm_map(dsm, (void**)&word));
+              CHECK(!fdsm_keep_file(dsm, "log") && !fdsm_restore(dsm, 0));
+              lines = fopen("log", "a"), pthread_create(&thread, 0, help, 0);
+              while (!*word) usleep(1000);
+              signal(SIGALRM, give_up), alarm(3);
+              CHECK(!fdsm_restore(dsm, 0) && !pthread_join(thread, 0));
+              return alarm(0), fdsm_detach(dsm);
+            }
+            """
+        model = self.build("model.c", source, "-pthread")
+        status, output = attempt(*self.launcher("--max-restarts", 0), *model, cwd=self.folder)
+        self.assertIn(status, (0, 7), output)
+        with known_issue("restore-awaits-helpers-stream"):
+            self.assertEqual(status, 0, output)
 
     def test_a_heading_that_only_a_function_flushes_comes_once(self):
         self.job(python("""

@@ -66,6 +66,22 @@ class Python(ScriptTest):
             ranks=1,
         )
 
+    def test_a_temporary_array_over_a_local_bytearray_is_saved(self):
+        self.job(
+            """
+            def pack():
+                packed = bytearray(b"abcd")
+                block.protect("flat", numpy.frombuffer(packed, "u1"))
+                block.protect("square", numpy.frombuffer(other := packed[:], "u1").reshape(2, 2))
+            if block.restore() == 0:
+                block.before_checkpoint(pack); block.checkpoint(1); die()
+            block.protect("flat", flat := numpy.zeros(4, "u1"))
+            block.protect("square", square := numpy.zeros((2, 2), "u1"))
+            assert flat.tobytes() == square.tobytes() == b"abcd"
+            """,
+            ranks=1,
+        )
+
     def test_buffers_that_are_swapped_behind_the_librarys_back(self):
         code = """
             u, v = numpy.zeros(9), numpy.ones(9)

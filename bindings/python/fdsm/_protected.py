@@ -71,8 +71,8 @@ def can_be_dropped(data: object, references: int, caller: FrameType) -> bool:
         return False
     # From 3.14 on, a local variable is passed with no new reference.
     is_local = sys.version_info >= (3, 14) and any(value is data for value in list(caller.f_locals.values()))
-    is_shared = references > _REFERENCES_TO_TEMPORARY or _most_references(data) > _REFERENCES_BY_ONE_VIEW
-    return is_local or is_shared
+    is_base_held = isinstance(data.base, np.ndarray) and sys.getrefcount(data.base) > _REFERENCES_BY_ONE_VIEW
+    return is_local or references > _REFERENCES_TO_TEMPORARY or is_base_held
 
 
 class Protected:

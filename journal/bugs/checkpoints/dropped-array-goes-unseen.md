@@ -7,4 +7,6 @@
 - **Fix:** On 3.14 the caller's variables are looked at too. References are counted along the whole chain from an array to its memory, which may end
   in `bytes` or a `bytearray`. So a temporary view of a temporary is no longer refused.
 - **Test:** `Python.test_nor_is_a_local_or_unpickled_one`, which was also run with 3.14.
+- **Regression:** An independent tester found that a temporary `numpy.frombuffer` of a local `bytearray` was then refused. A temporary is now
+  watched only if the program holds the array that it views (`Python.test_a_temporary_array_over_*`).
 - **Cost:** None.
