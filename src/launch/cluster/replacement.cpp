@@ -70,8 +70,7 @@ Replacement::Need Replacement::need(const ClusterConfig& config,
     if (!will_tell && costs_a_shard(config, gone)) return Need::new_cluster;
     return Need::next_hosts;
   }
-  // A cluster that has stopped waits for every keeper, so those that are gone need a host among the rest.
-  return !gone.empty() || first_missing(listed, config.hosts) != nullptr ? Need::next_hosts : Need::none;
+  return first_missing(listed, config.hosts) != nullptr ? Need::next_hosts : Need::none;
 }
 
 std::set<std::string> Replacement::dropped_hosts(const ClusterConfig& config,
