@@ -1,7 +1,9 @@
 #include "programs/listener.h"
 
+#include <fcntl.h>
 #include <sys/eventfd.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "system/clock.h"
 #include "system/unix_socket.h"
@@ -51,8 +53,9 @@ void ProgramListener::accept() {
   // An attach has no timeout, and the programs that have the descriptors may stay for ever.
   if (!socket && (errno == EMFILE || errno == ENFILE) && spare_) {
     spare_.reset();
-    next().reset();
-    spare_ = any_descriptor();
+    spare_ = next();
+    // This hangs up and keeps the number, which might never be free again.
+    if (!spare_ || ::dup3(socket_.get(), spare_.get(), O_CLOEXEC) < 0) spare_ = any_descriptor();
     return warn_("turned a program away: this node has too many open files; raise its `ulimit -n`");
   }
   if (!socket) {

@@ -67,7 +67,7 @@ class NodeLimits(UserTest):
     def test_a_node_with_no_descriptor_left_turns_a_program_away(self):
         self.start("--size", "16M")
         limits = resource.prlimit(self.pid(), resource.RLIMIT_NOFILE)
-        for _ in range(3):
+        for _ in range(200):
             with self.assertRaises(fdsm.Unavailable):
                 while True:  # A peer's connection may have closed meanwhile.
                     self.leave_no_descriptor(limits[1])
