@@ -123,7 +123,7 @@ contains
 
   ! The cause of this thread's last failed call, in words.
   function fdsm_message() result(text)
-    character(strlen(fdsm_last_error())) :: text
+    character(fdsm_strlen(fdsm_last_error())) :: text
     text = from_c(fdsm_last_error())
   end function
 
@@ -524,7 +524,7 @@ contains
 
   function from_c(string) result(text)
     type(c_ptr), intent(in) :: string
-    character(strlen(string)) :: text
+    character(fdsm_strlen(string)) :: text
     character(kind=c_char), pointer :: letters(:)
     call c_f_pointer(string, letters, [len(text)])
     text = transfer(letters, text)

@@ -120,7 +120,7 @@ module fdsm_c
       integer(c_int64_t), value :: offset, expected, desired
       integer(c_int64_t), intent(out) :: before
     end function
-    pure integer(c_size_t) function strlen(string) bind(c)
+    pure integer(c_size_t) function fdsm_strlen(string) bind(c, name='strlen')
       import
       type(c_ptr), value :: string
     end function
