@@ -216,6 +216,27 @@ class Buffers(ModelTest):
         with known_issue("pytables-updates-lost"):
             self.assertEqual(updated, ["7"] * 6)
 
+    def test_a_fortran_streams_open_record_is_flushed_and_its_tabs_and_reads_are_as_without(self):
+        source = """
+            use fdsm
+            type(fdsm_block) :: dsm
+            character :: letter
+            call dsm%attach(); call dsm%keep_file('log')
+            open (10, file='input', access='stream', form='formatted')
+            open (newunit=i, file='log', access='stream', form='formatted', position='append')
+            do n = 1, 3
+              read (10, '(1x, a)', advance='no') letter
+              write (i, '(t2, a)', advance='no') letter
+              call dsm%checkpoint(1_8)
+            end do
+            call kill(getpid(), 9)
+            end"""
+        (self.folder / "input").write_text("abcdef\n")
+        for flags in (), ("-static-libgfortran",):
+            self.remove("log")
+            self.job(self.build("model.f90", source, *flags), "--fresh", "--max-restarts", 0, status=137)
+            self.assertEqual(self.text(), " b d f")
+
     def test_a_static_fortran_runtime_is_flushed(self):
         self.job(self.build("model.f90", FORTRAN_LOG, "-static-libgfortran"))
         self.assertEqual(self.text().split(), list("123456"))

@@ -37,7 +37,7 @@ asm(R"(.pushsection .data.rel.ro, "aw"
        .irp name, H5Fget_vfd_handle, H5Fget_mpi_atomicity, H5Eget_auto2, H5Eset_auto2, H5is_library_threadsafe
          .weak \name; .quad \name
        .endr
-       .irp name, _gfortran_st_write, _gfortran_st_inquire, _gfortran_flush_i4, _gfortran_fnum_i4
+       .irp name, _gfortran_st_write, _gfortran_st_inquire, _gfortran_st_flush, _gfortran_flush_i4, _gfortran_fnum_i4
          .weak \name; .quad \name
        .endr
        .popsection)");

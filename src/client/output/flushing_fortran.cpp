@@ -42,6 +42,19 @@ bool holds_input(const FortranUnit& unit) {
   return !is_regular(unit.descriptor) && unit.stream->descriptor_place > unit.stream->place;
 }
 
+/// Beside a thread that waits for input, only such a unit may be flushed whole.
+bool may_hold_record(const FortranUnit& unit) {
+  const int access = ::fcntl(unit.descriptor, F_GETFL) & O_ACCMODE;
+  return access == O_WRONLY || (access == O_RDWR && is_regular(unit.descriptor));
+}
+
+Result<> refuse_partial_runtime(std::size_t /*processes*/) {
+  if (!KeptPath::is_any()) return {};
+  return leave_to_program("the units of a static libgfortran",
+                          "link with -Wl,-u,_gfortran_flush_i4,-u,_gfortran_fnum_i4,-u,_gfortran_st_inquire,"
+                          "-u,_gfortran_st_flush");
+}
+
 Result<> flush_units(const FortranRuntime& runtime) {
   const auto descriptors = open_descriptors();
   FDSM_TRY(descriptors);
@@ -59,20 +72,16 @@ Result<> flush_units(const FortranRuntime& runtime) {
     if (result && errno != EINTR && errno != ESPIPE) result = outcome_for("a Fortran unit", errno);
   };
   bool spares_numbered_unit = false;
+  bool is_whole = true;
   for_each_unit(runtime, *descriptors, [&](const FortranUnit& unit) {
     if (holds_input(unit)) return void(spares_numbered_unit |= unit.number >= 0);
+    if (may_hold_record(unit)) checked([&] { is_whole &= runtime.flush_open_record(unit); });
     checked([&] { runtime.flush(unit); });
     runtime.follow_appends(unit);
   });
   if (!spares_numbered_unit) checked([&] { runtime.flush_numbered(); });
   std::ranges::for_each(locks, ::pthread_mutex_unlock);
-  return result;
-}
-
-Result<> refuse_partial_runtime(std::size_t /*processes*/) {
-  if (!KeptPath::is_any()) return {};
-  return leave_to_program("the units of a static libgfortran",
-                          "link with -Wl,-u,_gfortran_flush_i4,-u,_gfortran_fnum_i4,-u,_gfortran_st_inquire");
+  return is_whole || !result ? result : refuse_partial_runtime(0);
 }
 
 }  // namespace

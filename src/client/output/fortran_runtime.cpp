@@ -18,7 +18,8 @@ namespace fdsm::flushing {
 /// What gfortran 8 and later make of an INQUIRE statement.
 struct FortranRuntime::Inquiry {
   static constexpr std::uint32_t iostat = 1U << 5, by_file = 1U << 14, more = 1U << 31;
-  static constexpr std::uint32_t asks_number = 1U << 9, asks_position = 1U << 18;
+  static constexpr std::uint32_t asks_number = 1U << 9, asks_access = 1U << 15, asks_form = 1U << 16,
+                                 asks_position = 1U << 18;
   static constexpr std::uint32_t asks_asynchronous = 1U << 0, asks_pending = 1U << 5;
 
   std::uint32_t given = iostat;
@@ -30,7 +31,11 @@ struct FortranRuntime::Inquiry {
   std::array<std::uintptr_t, 4> second_unused{};
   const char* file = nullptr;
   std::size_t file_length = 0;
-  std::array<std::uintptr_t, 6> third_unused{};
+  std::size_t access_length = sizeof access;
+  void* access_at = &access;
+  char* form_at = &form;
+  std::size_t form_length = 1;
+  std::array<std::uintptr_t, 2> third_unused{};
   void* position_at = &position;
   std::size_t position_length = sizeof position;
   std::array<std::uintptr_t, 24> fourth_unused{};
@@ -43,6 +48,8 @@ struct FortranRuntime::Inquiry {
 
   int status = 0;
   int number = -1;
+  std::array<char, 2> access{};
+  char form = 0;
   std::array<char, 2> position{};
   char asynchronous = 'N';
   int pending = 0;
@@ -228,6 +235,17 @@ pthread_mutex_t* FortranRuntime::quiet(int descriptor) const {
   for (inquire_(&inquiry); inquiry.pending != 0; inquire_(&inquiry))
     std::this_thread::sleep_for(busy_stream_nap);
   return inquiry.kept_lock;
+}
+
+bool FortranRuntime::flush_open_record(const FortranUnit& unit) const {
+  Inquiry inquiry{.given = Inquiry::iostat | Inquiry::asks_access | Inquiry::asks_form, .unit = unit.number};
+  ask(inquiry);
+  if (inquiry.access != std::array{'S', 'T'} || inquiry.form != 'F') return true;
+  if (flush_statement_ == nullptr) return false;
+  // All statements begin alike.
+  Inquiry statement{.unit = unit.number};
+  flush_statement_(&statement);
+  return true;
 }
 
 void FortranRuntime::follow_appends(const FortranUnit& unit) const {

@@ -54,6 +54,9 @@ class FortranRuntime {
   /// One of the units that have that file open.
   [[nodiscard]] std::optional<FortranUnit> unit_on(int descriptor) const;
   void flush(const FortranUnit& unit) const { flush_(&unit.number); }
+  /// A formatted stream has a second buffer, for a record that it has not ended. Only the FLUSH statement
+  /// empties that. False if a static runtime lacks it.
+  [[nodiscard]] bool flush_open_record(const FortranUnit& unit) const;
   /// That leaves out those of NEWUNIT.
   void flush_numbered() const { flush_(nullptr); }
   /// The runtime's threads carry out asynchronous statements without the unit's lock. Waits for those, and
@@ -70,6 +73,7 @@ class FortranRuntime {
   Runtime runtime_;
   void (*flush_)(const int*) = runtime_.find<void(const int*)>("_gfortran_flush_i4");
   void (*inquire_)(Inquiry*) = runtime_.find<void(Inquiry*)>("_gfortran_st_inquire");
+  void (*flush_statement_)(Inquiry*) = runtime_.find<void(Inquiry*)>("_gfortran_st_flush");
   int (*descriptor_of_)(const int*) = runtime_.find<int(const int*)>("_gfortran_fnum_i4");
 };
 
