@@ -4,7 +4,7 @@ import shutil
 import unittest
 
 from models import ModelTest, python
-from user import FDSM, Background, cluster, run, socket_of
+from user import FDSM, Background, attempt, cluster, run, socket_of
 
 ONE_STEP = python("""
     block.keep_file("out/log"); step = block.restore()
@@ -155,7 +155,7 @@ class Cuts(ModelTest):
             for step in range(block.restore() + 1, 5):
                 for old, new in (".2", ".3"), (".1", ".2"), ("", ".1"):
                     for log in logs:
-                        old or append(log, str(step))
+                        old == ".2" and append(log, str(step))
                         (step, log + old) == (4, "old/b") and die_once()
                         os.path.exists(log + old) and os.rename(log + old, log + new), append(log, "")
                 block.checkpoint(step)
@@ -173,6 +173,16 @@ class Cuts(ModelTest):
             """))
         self.assertEqual("".join(map(self.text, sorted(self.folder.glob("old/*")))), "112233445566")
 
+    def test_so_is_that_of_a_log_which_the_next_attempt_keeps_only_after_a_checkpoint(self):
+        self.job(python("""
+            if block.restore() == 0:
+                block.keep_file("log"), append("log", "1"), block.checkpoint(1)
+            else:
+                block.checkpoint(2), block.keep_file("log")
+            append("log", "3"), os.rename("log", "part"), die_once()
+            """))
+        self.assertEqual(self.text("part"), "13")
+
     def test_a_log_that_a_finished_job_has_put_away_stays_there(self):
         code = python("""
             block.keep_file("log"); step = block.restore() + 1
@@ -182,33 +192,93 @@ class Cuts(ModelTest):
         self.job(code), self.job(("false",), "--resume", status=1), self.job(code, "--resume")
         self.assertEqual((self.text("part1"), self.text("part2")), ("1", "2"))
 
-    def test_a_renumbered_file_stays_if_its_namesake_has_not_been_rotated(self):
+    def test_a_renumbered_file_of_a_like_name_stays_beside_a_rotation(self):
         self.job(python("""
             block.keep_file("out.csv")
             if block.restore() == 0:
-                block.checkpoint(1), append("out_0.csv", "2"), os.rename("out_0.csv", "out_2.csv"), die_once()
+                block.checkpoint(1), append("out_0.csv", "2"), os.rename("out_0.csv", "out_2.csv")
+                append("out.csv", "2"), os.rename("out.csv", "part"), die_once()
             """))
-        self.assertEqual([path.name for path in self.folder.glob("out_*")], ["out_2.csv"])
+        self.assertEqual([path.name for path in self.folder.glob("[op]*[_r]*")], ["out_2.csv"])
+
+    def test_a_rotation_that_no_output_has_followed_is_right_whether_it_is_repeated_or_not(self):
+        self.assertIn("2 restarts", self.job(python("""
+            def rotate(name, step):
+                name == "d" and os.path.exists(f"old/d{step}") and os.remove(f"old/d{step}")
+                os.rename(name, f"old/{name}{step}")
+            for name in "abd":
+                block.keep_file(name)
+            for step in range(block.restore() + 1, 4):
+                step > 1 and (rotate("b", step - 1), rotate("d", step - 1))
+                step == 2 and int(os.environ["FDSM_ATTEMPT"]) < 3 and os.kill(os.getpid(), 9)
+                for name in "abd":
+                    append(name, str(step))
+                block.checkpoint(step), rotate("a", step)
+            """)))
+        parts = {path.name: path.read_text() for path in self.folder.glob("old/*")}
+        self.assertEqual(parts, {name: name[1] for name in "a1 a2 a3 b1 b2 d1 d2".split()})
+
+    def test_such_a_rotation_is_not_repeated_if_its_file_has_been_compressed(self):
+        output = self.job(python("""
+            block.keep_file("log")
+            block.restore() or (append("log", "1"), block.checkpoint(1))
+            append("log", ""), os.rename("log", "part"), os.system("gzip -f part"), die_once()
+            """), status=1)
+        self.assertIn("is not rotated a second time", output)
+        self.assertEqual(run("zcat", self.folder / "part.gz"), "1")
+
+    def test_a_job_restarts_whose_log_has_been_rotated_past_its_last_backup(self):
+        self.job(python("""
+            block.keep_file("log")
+            if block.restore() == 0:
+                append("log", "1"), block.checkpoint(1)
+            for step in "23":
+                os.rename("log", "log.1"), append("log", step)
+            die_once()
+            """))
+        self.assertEqual((self.text("log.1"), self.text()), ("2", "3"))
 
     def test_a_failed_jobs_rotation_is_refused_once_another_command_has_failed_too(self):
         code = python("""
-            block.keep_file("log"), block.restore()
-            append("log", "1"), block.checkpoint(1), os.rename("log", "part"), sys.exit(3)
+            block.keep_file("log"), block.restore() or (append("log", "1"), block.checkpoint(1))
+            append("log", "2"), os.rename("log", "part"), die_once()
             """)
-        self.job(code, status=3), self.job(("false",), "--resume", status=1)
+        self.job(code, "--max-restarts", 0, status=137), self.job(("false",), "--resume", status=1)
         self.assertIn("has been rotated", self.job(code, "--resume", status=1))
+        (self.folder / "part").rename(self.folder / "log")
+        self.job(code, "--resume")
+        self.assertEqual(self.text("part"), "12")
 
     def test_outside_a_job_a_rotation_stays_unless_a_failure_has_followed(self):
         model = python("""
             block.keep_file("log"); step = block.restore() + 1
-            append("log", str(step)), block.checkpoint(step), os.rename("log", f"part{step}")
-            step == 2 and (block.close(), sys.exit(1))
+            append("log", str(step)), block.checkpoint(step), append("log", ".")
+            step == 2 and block.close(), os.rename("log", f"part{step}"), block.close()
+            step in (2, 3) and os.execlp("true", "true"), step == 4 and sys.exit(1)
             """)
         with cluster(self.folder / "c", 5):
             alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}", *model
-            output = run("sh", "-c", '"$@"; "$@"; ! "$@"', "sh", *alone, cwd=self.folder)
-        self.assertIn("has been rotated", output)
-        self.assertEqual((self.text("part1"), self.text("part2")), ("1", "2"))
+            script = '"$@" && "$@" && "$@" && ! "$@" && ! "$@"'
+            self.assertIn("has been rotated", run("sh", "-c", script, "sh", *alone, cwd=self.folder))
+        self.assertEqual([self.text(f"part{step}") for step in "1234"], ["1.", "2.", "3.", "4."])
+
+    def test_no_saved_step_is_overwritten_if_a_failed_job_goes_on_outside_one_or_the_reverse(self):
+        model = python("""
+            block.keep_file("log"); step = block.restore() + 1
+            append("log", str(step)), block.checkpoint(step), append("log", "."), block.close()
+            os.rename("log", f"part{step}")
+            """)
+        fails = "sh", "-c", '"$@"; false', "sh", *model
+        killed = *model[:-1], model[-1].replace("block.close()", "os.rename('log', 'last'), die_once()")
+        with cluster(self.folder / "c", 5):
+            alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}"
+            run(*alone, *model, cwd=self.folder)
+            self.job(fails, "--resume", status=1)
+            self.assertIn("part2 is moved back", run(*alone, *model, cwd=self.folder))
+            self.job(model, "--resume")
+            attempt(*alone, *killed, cwd=self.folder)
+            self.assertIn("has been rotated", self.job(model, "--resume", status=1))
+        self.assertEqual([self.text(name) for name in ("part3", "last")], ["23.", "5."])
 
     def test_a_failed_jobs_folder_is_copied_while_its_rotated_log_is_empty(self):
         code = python("""
@@ -221,16 +291,15 @@ class Cuts(ModelTest):
         self.job(code, "--max-restarts", 0, status=137), self.move_output(), self.job(code, "--continue")
         self.assertEqual(self.text("new/log"), "2")
 
-    def test_an_empty_logs_rotation_that_cannot_be_taken_back_is_refused_until_its_note_has_gone(self):
+    def test_an_empty_logs_rotation_that_cannot_be_taken_back_is_repeated_with_a_notice(self):
         for rotate in "os.system('mv log part')", "os.rename('log', 'x'), os.system('mv x part')":
             code = python(f"""
                 block.keep_file("log")
-                if block.restore() == 0:
-                    append("log", ""), block.checkpoint(1), append("log", "2"), {rotate}, die_once()
+                block.restore() or (append("log", ""), block.checkpoint(1))
+                append("log", "2"), {rotate}, die_once()
                 """)
             self.remove("died")
-            self.assertIn("has been rotated", self.job(code, "--fresh", status=1))
-            self.remove(".log.fdsm"), self.job(code, "--continue")
+            self.assertIn("steps may come twice", self.job(code, "--fresh"))
             self.assertEqual(self.text("part"), "2")
 
     def test_a_file_that_is_kept_after_a_checkpoint_which_is_not_committed_is_cut(self):

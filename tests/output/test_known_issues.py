@@ -17,6 +17,17 @@ class KnownIssues(ModelTest):
         with known_issue("rotated-log-repeats-steps"):
             self.assertEqual("".join(map(self.text, sorted(self.folder.glob("part-*")))), "123456")
 
+    def test_a_rotation_just_after_a_checkpoint_stays_if_the_next_step_is_repeated(self):
+        self.job(python("""
+            block.keep_file("log")
+            for step in range(block.restore() + 1, 3):
+                append("log", str(step)), step == 2 and die_once()
+                block.checkpoint(step), os.rename("log", f"part{step}")
+            """))
+        self.assertEqual("".join(map(self.text, sorted(self.folder.glob("part*")))), "12")
+        with known_issue("rotation-joins-periods"):
+            self.assertEqual(self.text("part2"), "2")
+
     def test_an_hdf5_file_bears_the_kill_of_a_program_that_has_not_loaded_the_library(self):
         output = self.job(python("""
             import h5py, subprocess
@@ -44,20 +55,6 @@ class KnownIssues(ModelTest):
         with known_issue("hdf5-killed-in-a-write"):
             self.assertIn("it has 7", output)
 
-    def test_a_job_restarts_whose_log_has_been_rotated_past_its_last_backup(self):
-        model = python("""
-            block.keep_file("log")
-            if block.restore() == 0:
-                append("log", "1"), block.checkpoint(1)
-            for step in "23":
-                os.rename("log", "log.1"), append("log", step)
-            die_once()
-            """)
-        status, output = attempt(*self.launcher(), *model, cwd=self.folder)
-        self.assertTrue(status == 0 or "has been rotated" in output, output)
-        with known_issue("few-backups-end-job"):
-            self.assertEqual(status, 0, output)
-
     def test_a_log_that_a_slow_pipeline_writes_has_each_step_once_or_is_refused(self):
         model = python("block.keep_file('log'); count_to_six(block.restore(), lambda x: print(x, flush=1))")
         pipeline = "sh", "-c", '"$@" | { all=$(cat); echo $all >> log; }', "sh"
@@ -65,11 +62,11 @@ class KnownIssues(ModelTest):
         with known_issue("piped-log-not-kept"):
             self.assertTrue(self.text() == "1 2 3 4 5 6\n" or "cannot be kept" in output, self.text())
 
-    def test_outside_a_job_a_log_is_renamed_between_a_detach_and_an_exec(self):
+    def test_outside_a_job_a_log_is_rotated_and_written_between_the_last_checkpoint_and_an_exec(self):
         model = python("""
             block.keep_file("log"); step = block.restore() + 1
-            append("log", str(step)), block.checkpoint(step), block.close()
-            os.rename("log", f"part{step}"), os.execlp("true", "true")
+            append("log", str(step)), block.checkpoint(step), os.rename("log", f"part{step}")
+            append("log", "done"), block.close(), os.execlp("true", "true")
             """)
         with cluster(self.folder / "c", 5):
             alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}", *model

@@ -1,5 +1,7 @@
 # A log's rotation outlasted the steps that had made it
 
+Status: reworked in [rotation-was-guessed.md](rotation-was-guessed.md).
+
 - **Found by:** An independent tester of kept files. [The first answer](rotated-log.md) refused only a restart within the run, and only if the log had saved text.
 - **How it showed:** After `--continue` or a relaunch, steps came twice, and a repeated rotation could overwrite saved ones. If the log was empty at the checkpoint, nothing was said.
 - **Cause:** A restore did not know of the rotation.

@@ -6,4 +6,4 @@
 - **Fix:** It is moved back only if a rotation of that log has followed, or its name is the log's with a suffix.
 - **Test:** `output.cuts`.
 - **Cost:** After a kill between the shift of `run.1.txt` and the rotation of `run.txt`, the shift is repeated, as in 0.3.0.
-- **Open:** Beside a real rotation, the name still decides.
+- **Since:** Names [no longer decide](rotation-was-guessed.md).

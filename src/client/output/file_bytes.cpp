@@ -1,8 +1,12 @@
 #include "client/output/file_bytes.h"
 
+#define XXH_INLINE_ALL
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <cerrno>
+#include <cstdio>
+#include <tuple>
 
 namespace fdsm {
 
@@ -10,10 +14,27 @@ std::filesystem::path beside(const std::filesystem::path& path, const char* endi
   return path.parent_path() / ("." + path.filename().string() + ending);
 }
 
-std::filesystem::path path_behind(int descriptor) {
-  std::error_code closed;
-  return std::filesystem::read_symlink("/proc/thread-self/fd/" + std::to_string(descriptor), closed);
+PathRoom room_beside(std::string_view path, const char* ending) {
+  const int folder = static_cast<int>(path.rfind('/')) + 1;
+  PathRoom room{};
+  std::ignore = std::snprintf(room.data(), room.size(), "%.*s.%.*s%s", folder, path.data(),
+                              static_cast<int>(path.size()) - folder, &path[folder], ending);
+  return room;
 }
+
+std::string_view path_behind(int descriptor, PathRoom& room) {
+  std::array<char, 40> link{};
+  std::ignore = std::snprintf(link.data(), link.size(), "/proc/thread-self/fd/%d", descriptor);
+  const ssize_t count = ::readlink(link.data(), room.data(), room.size());
+  return {room.data(), count > 0 ? static_cast<std::size_t>(count) : 0};
+}
+
+std::filesystem::path path_behind(int descriptor) {
+  PathRoom room;
+  return path_behind(descriptor, room);
+}
+
+std::uint64_t digest_of_path(std::string_view path) { return XXH3_64bits(path.data(), path.size()); }
 
 struct stat status_behind(int descriptor) {
   struct stat status{};

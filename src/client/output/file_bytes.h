@@ -3,6 +3,8 @@
 
 #include <sys/stat.h>
 
+#include <array>
+#include <climits>
 #include <cstring>
 #include <filesystem>
 #include <optional>
@@ -16,6 +18,12 @@ namespace fdsm {
 [[nodiscard]] std::filesystem::path path_behind(int descriptor);
 [[nodiscard]] struct stat status_behind(int descriptor);
 [[nodiscard]] std::uint64_t length_of(int descriptor);
+
+// These three allocate nothing.
+using PathRoom = std::array<char, PATH_MAX>;
+[[nodiscard]] PathRoom room_beside(std::string_view path, const char* ending);
+[[nodiscard]] std::string_view path_behind(int descriptor, PathRoom& room);
+[[nodiscard]] std::uint64_t digest_of_path(std::string_view path);
 
 /// As far as it can be read.
 void for_each_in(const std::filesystem::path& folder, const auto& visit) {

@@ -6,12 +6,12 @@
 #include "client/attachment.h"
 #include "client/output/claim.h"
 #include "client/output/file_bytes.h"
-#include "client/output/file_note.h"
 #include "client/output/file_records.h"
 #include "client/output/flushing.h"
 #include "client/output/frames.h"
 #include "client/output/gzip_member.h"
 #include "client/output/relays.h"
+#include "client/output/rotated_files.h"
 #include "client/output/rotations.h"
 #include "job/record.h"
 #include "system/files.h"
@@ -63,27 +63,6 @@ std::filesystem::path without_links(std::filesystem::path path, std::error_code&
 bool is_of_this_run(const FileNote& note, const Attachment& self, const job::JobRecord& job) {
   const auto [cluster, attempt, number] = note.restore;
   return job.active() && cluster == cluster_of(self) && attempt + job.attempts > job.attempt;
-}
-
-/// What has become of the steps since the file's last restore.
-enum class Past : std::uint8_t {
-  ended,    ///< Their program or job has ended well, and may have put the file away.
-  stopped,  ///< As `failed`, but its user has had the file since.
-  failed,
-  unknown,  ///< The job record does not tell.
-};
-
-Past past_of(const std::filesystem::path& path, const FileNote& note, const Attachment& self,
-             const job::JobRecord& job) {
-  const Past unrecorded = rotations::has_good_exit(path) ? Past::ended : Past::unknown;
-  const bool is_same_job = note.job == static_cast<std::uint32_t>(job.job_id);
-  if (!job.active()) return unrecorded;
-  if (note.restore[0] != cluster_of(self)) return is_same_job ? Past::unknown : unrecorded;
-  if (is_of_this_run(note, self, job)) return note.restore[1] != job.attempt ? Past::failed : Past::ended;
-  const bool is_of_last_run = note.restore[1] + job.attempts == job.attempt;
-  if (job.previous_state == job::State::finished) return Past::ended;
-  if (!is_same_job && !is_of_last_run) return unrecorded;
-  return job.previous_status == job::stopped_status ? Past::stopped : Past::failed;
 }
 
 }  // namespace
@@ -170,6 +149,58 @@ Result<> KeptFile::bring_back(const std::filesystem::path& rotated, bool in_doub
   return file->replace_tail(old->end().length, *header);
 }
 
+KeptFile::Past KeptFile::past_of(const FileNote& note, const Attachment& self,
+                                 const job::JobRecord& job) const {
+  const Move last = MoveList{path_.native()}.last();
+  const bool has_ended = last.kind == Move::Kind::boundary || last.sequel == Move::Sequel::good_exit;
+  const Past unrecorded = has_ended                             ? Past::ended
+                          : last.sequel == Move::Sequel::detach ? Past::detached
+                                                                : Past::unknown;
+  const bool is_same_job = note.job != 0 && note.job == static_cast<std::uint32_t>(job.job_id);
+  if (note.restore[0] != cluster_of(self)) return is_same_job && job.active() ? Past::unknown : unrecorded;
+  if (is_of_this_run(note, self, job)) return note.restore[1] != job.attempt ? Past::failed : Past::ended;
+  // The record knows only how the last run has ended, and nothing of programs outside a job.
+  const bool is_of_last_run = note.restore[1] + (job.active() ? job.attempts : 0) == job.attempt;
+  if (note.job == 0 || (!is_same_job && !is_of_last_run)) return unrecorded;
+  if ((job.active() ? job.previous_state : job.state) == job::State::finished) return Past::ended;
+  return !job.active() || job.previous_status == job::stopped_status ? Past::stopped : Past::failed;
+}
+
+Result<KeptFile::Rotation> KeptFile::settle_rotations(AppendedFile& file, const FileEnd& end,
+                                                      std::uint64_t mark, StandingRotation::Origin origin,
+                                                      Past past, bool in_doubt) const {
+  using Fate = RotatedFiles::Part::Fate;
+  const bool repeats = past == Past::failed || past == Past::stopped || file_id_ != 0;
+  if (past == Past::ended && !repeats) return Rotation::none;
+  const auto files = MoveList{path_.native()}.since(mark).and_then(
+      [&](const auto& moves) { return RotatedFiles::find(file, path_, end, moves); });
+  FDSM_TRY(files);
+  if (!files->parts().empty() && !files->is_back()) {
+    const RotatedFiles::Part& first = files->parts().front();
+    // The repeated steps drop as many files again.
+    if (first.fate == Fate::dropped && !files->is_any_lost()) return Rotation::left;
+    // It may have been made at the end of a period, or of the program, and then does not come again.
+    if (file.end().length == 0 && (!files->has_unsaved_text() || (past == Past::detached && !repeats))) {
+      return AppendedFile::open(first.fate == Fate::found ? first.path : "", O_RDONLY)
+          .and_then([&](const AppendedFile& rotated) {
+            return kept_->standing_rotation.record(origin, first.rotation, rotated, end.length);
+          })
+          .map([] { return Rotation::left; });
+    }
+    // With no saved text, a repeat can overwrite only what it has written again.
+    if (!repeats || files->is_any_lost()) return end.length != 0 ? Rotation::refused : Rotation::left;
+  } else if (!repeats && files->parts().empty()) {
+    return Rotation::none;
+  }
+  const auto set_aside = [&](const std::string& part) {
+    return AppendedFile::open(part, O_RDONLY).and_then([&](const AppendedFile& rotated) {
+      return set_tail_aside(rotated, path_, 0, in_doubt);
+    });
+  };
+  FDSM_TRY(files->take_back([&](const std::string& part) { return bring_back(part, in_doubt); }, set_aside));
+  return file.reopen().map([&] { return files->parts().empty() ? Rotation::none : Rotation::taken_back; });
+}
+
 Checked<void> KeptFile::begin_attempt(Attachment& self, const job::JobRecord& job) {
   ARRAYS_TRY(or_refusal(claim(self, work_of(self, job))));
   if (job.step != 0) return {};
@@ -192,14 +223,15 @@ Checked<void> KeptFile::begin_attempt(Attachment& self, const job::JobRecord& jo
   return note->was_cut != 0 ? or_refusal(flushing::return_to_end(*kept_)) : Checked<void>{};
 }
 
-Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job) {
+Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job,
+                                 std::uint64_t restored_step) {
   ARRAYS_TRY(or_refusal(claim(self, work_of(self, job))));
   const auto note = change_note(
       self, path_, work_of(self, job),
       [&](FileNote& noted, std::optional<std::uint64_t> others_first) -> Checked<void> {
         const std::array<std::uint64_t, 3> restore{cluster_of(self), job.attempt, job.restore};
         const bool same_run = is_of_this_run(noted, self, job);
-        const Past past = past_of(path_, noted, self, job);
+        const Past past = past_of(noted, self, job);
         noted.job = job.active() ? static_cast<std::uint32_t>(job.job_id) : 0;
         if (std::exchange(noted.restore, restore) == restore) return {};
         auto file = or_refusal(AppendedFile::open(path_, O_RDONLY));
@@ -224,20 +256,23 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
                       [&](const FileRecord& record) { return !is_new && record.file_id != noted.file_id; });
         FileEnd end = records->empty() ? noted.first : records->front().end;
         const bool was_kept = !is_new && !records->empty() && records->front().step == job.step;
-        const bool was_kept_since = !is_new && records->empty() && !was_left && noted.first_step == job.step;
-        const std::uint64_t mark = was_kept ? end.mark() : 0;
+        // A routine may keep its file only after the new attempt's first checkpoints.
+        const std::uint64_t end_step = records->empty() ? noted.first_step : records->front().step;
+        const bool is_current = !is_new && (!records->empty() || !was_left) &&
+                                (end_step == job.step || end_step == restored_step);
+        const std::uint64_t mark = records->empty() ? 0 : end.mark();
         // An inode tells nothing in a copy of the folder.
         const bool is_another = was_kept && end.length == 0 && end.inode != 0 &&
-                                end.inode != file->end().inode && rotations::mark_of(path_) == mark;
-        const bool repeats = past == Past::failed || past == Past::stopped || file_id_ != 0;
-        const bool was_rotated = (was_kept || was_kept_since) && rotations::has_any_since(path_, mark);
-        Checked<bool> is_back = !was_rotated;
-        if (was_rotated && repeats) {
-          is_back = or_refusal(rotations::take_back(
-              path_, mark, [&](const auto& rotated) { return bring_back(rotated, !same_run); }));
-          ARRAYS_TRY(is_back);
-          ARRAYS_TRY(or_refusal(file->reopen()));
-        }
+                                end.inode != file->end().inode && MoveList::mark_of(path_) == mark;
+        Checked<Rotation> rotation = Rotation::none;
+        if (is_current)
+          rotation = or_refusal(settle_rotations(*file, end, mark, {noted.work, job.step}, past,
+                                                 !same_run || end_step != job.step));
+        ARRAYS_TRY(rotation);
+        // The last restore may have been killed before it could note that.
+        const bool is_left =
+            *rotation == Rotation::left ||
+            (kept_->standing_rotation.expect_repeat({noted.work, job.step}) && file->end().length == 0);
         const bool is_known = !is_new || !records->empty();
         Checked<bool> fits = is_known && !(was_left && records->empty());
         // An empty file has nothing but its note to be known by.
@@ -245,8 +280,7 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         ARRAYS_TRY(fits);
         // Nobody has chosen to go on without it, and the repeated step may rotate a new one onto the saved
         // text.
-        if ((was_kept && past == Past::failed && (!*fits || is_another)) ||
-            (!*is_back && past != Past::ended)) {
+        if (*rotation == Rotation::refused || (was_kept && past == Past::failed && !is_left && !*fits)) {
           return arrays::refuse(
               path_.string() +
               " has been rotated, removed or replaced since the checkpoint, so steps would be "
@@ -262,8 +296,10 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
                                 " to have all that set aside, and give each job a file of its own");
         }
         const bool is_outdated = *fits && !records->empty() && records->front().is_outdated;
-        if (is_another || rotations::has_any_since(path_, 0) || was_rotated)
-          ARRAYS_TRY(or_refusal(rotations::forget(path_)));
+        if (*fits && (*rotation == Rotation::left || (is_another && *rotation == Rotation::none)))
+          say(path_.native(), " has been rotated or replaced since the checkpoint, so steps may come twice");
+        if (const MoveList moves{path_.native()}; is_another || moves.last().kind != Move::Kind::boundary)
+          ARRAYS_TRY(or_refusal(moves.close_off()));
         if (!*fits || has_others_output || is_outdated) {
           if (is_outdated) {
             say(path_.native(), " is not cut back, since another program has taken the checkpoint of step ",
@@ -291,14 +327,16 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         const bool in_doubt =
             !same_run || records->empty() || records->front().step != job.step || end.length == 0;
         return or_refusal(cut(*file, end.length, in_doubt)).map([&](bool changed) {
-          noted.was_cut = changed || was_rotated ? 1 : 0;
+          noted.was_cut = changed || *rotation == Rotation::taken_back ? 1 : 0;
         });
       });
   ARRAYS_TRY(note);
+  kept_->standing_rotation.expect_repeat({note->work, job.step});
   // What was written before the file's first restore or checkpoint is not written again.
   const bool had_failed = file_id_ != 0 && !kept_->check();
   if (note->was_cut != 0 || had_failed) ARRAYS_TRY(or_refusal(flushing::return_to_end(*kept_)));
   if (had_failed) kept_->forget_failure();
+  kept_->has_worked = true;
   work_ = note->work;
   file_id_ = note->file_id;
   return {};
@@ -351,8 +389,14 @@ Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t s
     work_ = note->work;
     file_id_ = note->file_id;
   }
+  kept_->has_worked = true;
+  // This checkpoint may yet fail.
+  if (kept_->standing_rotation.expect_no_repeat()) {
+    if (const auto job = job::read_record(*self.link))
+      kept_->standing_rotation.remove_unless_of({work_, job->step});
+  }
   FileRecord record{work_, file_id_, step, file->end()};
-  record.end.mark() = rotations::mark_of(path_);
+  record.end.mark() = MoveList::mark_of(path_);
   return store.put(key_, &record, step);
 }
 

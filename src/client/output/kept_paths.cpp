@@ -6,7 +6,7 @@
 
 #include "client/connection/process.h"
 #include "client/output/flushing.h"
-#include "client/output/rotations.h"
+#include "client/output/move_list.h"
 
 namespace fdsm {
 namespace {
@@ -23,7 +23,10 @@ KeptPath& KeptPath::add(const std::filesystem::path& path, std::uint64_t length)
   keeper = ::getpid();
   std::unique_ptr<KeptPath> added{new KeptPath{path, length}};
   for (added->older_ = newest;;) {
-    if (KeptPath* known = find([&](const KeptPath& kept) { return kept.path_ == path; })) return *known;
+    if (KeptPath* known = find([&](const KeptPath& kept) { return kept.path_ == path; })) {
+      known->is_let_go_ = false;
+      return *known;
+    }
     if (newest.compare_exchange_weak(added->older_, added.get())) return *added.release();
   }
 }
@@ -104,12 +107,21 @@ Result<> KeptPath::finish_all() {
   return sync_all();
 }
 
+void KeptPath::note_end(Move::Sequel end) const {
+  if (has_worked && keeper == ::getpid()) std::ignore = MoveList{path_.native()}.note(end);
+}
+
+void KeptPath::let_go() {
+  is_let_go_ = true;
+  note_end(Move::Sequel::detach);
+}
+
 void KeptPath::check_exit(int status, void* /*nothing*/) {
-  if (status != 0 || keeper != ::getpid()) return;
-  std::ignore = flushing::flush_c_files();
-  const Result<> whole = sync_all();
-  for (const KeptPath* kept = newest; whole && kept != nullptr; kept = kept->older_)
-    rotations::note_good_exit(kept->path_);
+  if (keeper != ::getpid()) return;
+  if (status == 0) std::ignore = flushing::flush_c_files();
+  const Result<> whole = status == 0 ? sync_all() : Result<>{};
+  const auto sequel = status == 0 && whole ? Move::Sequel::good_exit : Move::Sequel::unknown;
+  for (const KeptPath* kept = newest; kept != nullptr; kept = kept->older_) kept->note_end(sequel);
   if (whole) return;
   say("this process fails: ", whole.error().message);
   ::_exit(EXIT_FAILURE);

@@ -12,6 +12,7 @@
 
 #include "client/output/appender.h"
 #include "client/output/file_end.h"
+#include "client/output/standing_rotation.h"
 
 namespace fdsm {
 
@@ -43,21 +44,29 @@ class KeptPath {
   /// And then checks. The kernel reports a failed write-back only once.
   [[nodiscard]] Result<> sync(const AppendedFile& file);
   void forget_failure() { failure_ = 0; }
+  /// The last handle that keeps it detaches. That holds until it is added again.
+  void let_go();
+  [[nodiscard]] bool is_let_go() const { return is_let_go_; }
 
   /// This process has written nothing before that.
   std::atomic<std::uint64_t> first_own_byte;
+  /// It has restored, saved or renamed the file. Only then does its end tell anything about a rotation.
+  std::atomic<bool> has_worked = false;
   Appender appender;
+  StandingRotation standing_rotation{path_};
 
  private:
   KeptPath(std::filesystem::path path, std::uint64_t length)
       : first_own_byte(length), path_(std::move(path)) {}
   [[nodiscard]] static Result<> sync_all();
+  void note_end(Move::Sequel end) const;
   static void check_exit(int status, void* nothing);
 
   static constinit inline std::atomic<KeptPath*> newest{nullptr};
   static const int hears_exit;
   const std::filesystem::path path_;
   std::atomic<int> failure_ = 0;
+  std::atomic<bool> is_let_go_ = false;
   KeptPath* older_ = nullptr;
 };
 

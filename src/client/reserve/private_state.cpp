@@ -114,7 +114,8 @@ int PrivateState::put_files_back(Attachment& self, std::span<KeptFile> files) {
     ARRAYS_TRY(job);
     ARRAYS_TRY(make_room(store, files));
     ARRAYS_TRY(store.write_table());  // The files read it from the block, with its marks.
-    for (KeptFile& file : files) ARRAYS_TRY(file.put_back(self, store.reserve(), *job));
+    for (KeptFile& file : files)
+      ARRAYS_TRY(file.put_back(self, store.reserve(), *job, past_.restored_step.value_or(job->step)));
     return {};
   });
 }
@@ -151,7 +152,11 @@ void PrivateState::forget(const Attachment& handle) {
   variables_.forget(handle);
   for (auto& [path, handles] : handles_of_files_) handles.erase(&handle);
   std::erase_if(handles_of_files_, [](const auto& kept) { return kept.second.empty(); });
-  std::erase_if(files_, [&](const KeptFile& file) { return !handles_of_files_.contains(file.path()); });
+  const auto is_unkept = [&](const KeptFile& file) { return !handles_of_files_.contains(file.path()); };
+  for (const KeptFile& file : files_) {
+    if (is_unkept(file)) file.let_go();
+  }
+  std::erase_if(files_, is_unkept);
   // A rank's process lives for one attempt, so its restore outlasts its handles.
   if (!is_last || past_.as_rank) return;
   stage_ = Stage::registering;

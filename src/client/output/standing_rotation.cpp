@@ -1,0 +1,100 @@
+#include "client/output/standing_rotation.h"
+
+#include <sys/sendfile.h>
+
+#include "client/connection/process.h"
+#include "client/output/file_bytes.h"
+#include "system/files.h"
+
+namespace fdsm {
+namespace {
+
+constexpr const char* ending = ".fdsm-saved";
+
+/// The stored form. The text follows, if it could be had.
+struct Head {
+  StandingRotation::Origin origin;
+  std::uint64_t target = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t length = 0;
+};
+
+struct Saved {
+  explicit Saved(std::string_view kept)
+      : path(room_beside(kept, ending)),
+        fd(::open(path.data(), O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC)) {
+    if (status_behind(fd.get()).st_uid != ::geteuid() ||
+        ::pread(fd.get(), &head, sizeof head, 0) != sizeof head)
+      fd.reset();
+  }
+
+  PathRoom path;
+  Fd fd;
+  Head head;
+};
+
+/// To the end of `from`.
+bool copy(const Fd& from, std::uint64_t first, const Fd& to, std::uint64_t place) {
+  if (::lseek(to.get(), static_cast<off_t>(place), SEEK_SET) < 0) return false;
+  for (auto at = static_cast<off_t>(first);;) {
+    const ssize_t count = ::sendfile(to.get(), from.get(), &at, INT_MAX / 2);
+    if (count == 0 || (count < 0 && errno != EINTR)) return count == 0;
+  }
+}
+
+}  // namespace
+
+Result<> StandingRotation::record(Origin origin, const ListedMove& move, const AppendedFile& rotated,
+                                  std::uint64_t length) const {
+  const std::filesystem::path path = beside(kept_, ending);
+  FDSM_TRY(write_private_file(path, stored(Head{origin, digest_of_path(move.to), move.file.inode, length})));
+  // With no room for it, only a repeat fails.
+  std::ignore = rotated.copy_tail(0, path);
+  return {};
+}
+
+bool StandingRotation::expect_repeat(Origin restored) {
+  remove_unless_of(restored);
+  const Saved saved{kept_.native()};
+  inode_ = saved.head.inode;
+  target_ = saved.fd ? saved.head.target : 0;
+  return target_ != 0;
+}
+
+bool StandingRotation::expect_no_repeat() {
+  target_ = 0;
+  return static_cast<bool>(Saved{kept_.native()}.fd);
+}
+
+void StandingRotation::remove_unless_of(Origin committed) const {
+  if (const Saved saved{kept_.native()}; saved.fd && saved.head.origin != committed)
+    ::unlink(saved.path.data());
+}
+
+void StandingRotation::note_shift(const FileIdentity& file) {
+  if (file.inode == inode_) target_ = 0;
+}
+
+bool StandingRotation::is_repeated_by(std::string_view to) const { return target_ == digest_of_path(to); }
+
+bool StandingRotation::prepare_repeat() {
+  const Saved saved{kept_.native()};
+  if (!saved.fd) return true;
+  const std::uint64_t end = sizeof(Head) + saved.head.length;
+  if (length_of(saved.fd.get()) < end) {
+    say("a log is not rotated a second time, since saved steps may be overwritten; to allow it, remove ",
+        saved.path.data());
+    return errno = EEXIST, false;
+  }
+  // In place, since the program may yet flush lines to it.
+  const Fd file{::open(kept_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666)};
+  const auto length = static_cast<off_t>(saved.head.length + length_of(file.get()));
+  if (!file || ::ftruncate(saved.fd.get(), static_cast<off_t>(end)) != 0 || !copy(file, 0, saved.fd, end))
+    return false;
+  // A full disk must not leave it half rewritten.
+  if (::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, length + 1) != 0 && errno != EOPNOTSUPP) return false;
+  target_ = 0;
+  return copy(saved.fd, sizeof(Head), file, 0) && ::fdatasync(file.get()) == 0;
+}
+
+}  // namespace fdsm
