@@ -177,6 +177,22 @@ class TornWrites(ModelTest):
         self.assertIn("found 0", self.model(code))
         self.assertIn("found 7", self.model(code, "--fresh"))
 
+    def test_no_undo_file_outlasts_a_close_or_a_checkpoint_in_a_folder_that_was_renamed(self):
+        self.model("""
+            import h5py
+            def write(name):
+                os.mkdir("new"); file = h5py.File("new/x", "w"); file["saved"] = [7] * 99999
+                return os.rename("new", "out/" + name), file
+            if block.restore() == 0:
+                write("closed")[1].close(), (still_open := write("open"))
+                if os.fork() == 0:
+                    file = write("workers")[1]; file.flush(); file["saved"][:] = 8
+                    os.rename("out/workers", "out/later"), os._exit(1)
+                os.wait(), block.checkpoint(1), die_once()
+            found = [h5py.File(f"out/{name}/x", "a")["saved"][50000] for name in ("closed", "open", "later")]
+            assert found == [7, 7, 8], found
+            """)
+
     def test_a_file_that_has_been_replaced_since_the_kill_is_left_alone(self):
         code = """
             import h5py
@@ -382,6 +398,20 @@ class TornWrites(ModelTest):
             alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}", *model
             seen = run("sh", "-c", '"$@"; "$@"; ! "$@"', "sh", *alone, cwd=self.folder)
         self.assertEqual([line for line in seen.splitlines() if line.isdigit()], ["1", "1", "3"], seen)
+
+    def test_outside_a_job_a_second_opening_undoes_nothing_of_a_writer_that_is_short_of_descriptors(self):
+        model = python("""
+            import h5py, resource, subprocess
+            block.restore(), resource.setrlimit(resource.RLIMIT_NOFILE, (100, 100))
+            file = h5py.File("out/x", "w"); file["x"] = [1] * 99999; block.checkpoint(1)
+            file["x"][:] = [2] * 99999
+            h5py.File("out/x", "a").close()
+            subprocess.run([sys.executable, "-c", "import fdsm, h5py; h5py.File('out/x', 'a')"], check=True)
+            assert file["x"][50000] == 2
+            """)
+        with cluster(self.folder / "c", 5):
+            alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}", "HDF5_USE_FILE_LOCKING=FALSE"
+            run(*alone, *model, cwd=self.folder)
 
     def test_a_flush_syncs_no_folder(self):
         output = self.model("""

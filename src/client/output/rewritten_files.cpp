@@ -18,6 +18,7 @@ namespace fdsm::rewritten_files {
 namespace {
 
 constinit std::atomic<bool> has_steps{false};
+constinit std::atomic<pid_t> stepper{0};  ///< A child of fork has made none of its parent's.
 constinit std::atomic<bool> is_loaded{false};
 constinit thread_local Rearrangement* rearrangement = nullptr;
 
@@ -70,7 +71,7 @@ struct OpenFile {
     if (!hold && format == Format::hdf5) hold = listed.hold(mark.fd());
     follows = format == Format::hdf5 && !hold ? lone_checkpoint::own() : 0;
     if (!hold && follows == 0 && (rearrangement == nullptr || is_overwritten)) return {};
-    auto begun = UndoFile::begin(mark.fd(), !is_new, follows);
+    auto begun = UndoFile::begin(mark.fd(), !is_new, follows, hold && stepper != ::getpid());
     if (!begun) {
       const int cause = begun.error().code;
       has_no_room_beside = cause == EACCES || cause == EPERM || cause == EROFS || cause == ENAMETOOLONG;
@@ -104,8 +105,7 @@ struct OpenFile {
     if (!format) format = signature_of(mark.fd());
     const bool syncs = format && (lasting || (undo && !is_new));
     FDSM_TRY(sync_if(syncs));
-    if (undo && ::unlink(undo->path().c_str()) != 0 && errno != ENOENT)
-      return fail_errno("cannot remove " + undo->path().string());
+    if (undo && !undo->remove()) return fail_errno("cannot remove " + undo->path().string());
     const bool has_changed_folder = undo || is_new;
     undo.reset();
     is_torn = is_overwritten = false;
@@ -243,6 +243,18 @@ void follow(int descriptor, const char* path, std::optional<Format> format, bool
   slot.descriptor = descriptor;
 }
 
+/// HDF5 opens a file again before it sees that it has it.
+bool is_followed(const struct stat& file) {
+  for (const Slot* slot = newest; slot != nullptr; slot = slot->older) {
+    const int descriptor = slot->descriptor;
+    if (descriptor < 0 || slot->user != ::getpid()) continue;
+    if (const struct stat open = status_behind(descriptor);
+        open.st_dev == file.st_dev && open.st_ino == file.st_ino)
+      return true;
+  }
+  return false;
+}
+
 /// All that a shared HDF5 writes are its files, though only the first part of each has a signature.
 template <bool is_shared_hdf5>
 int open_file(const char* path, int flags, mode_t mode) {
@@ -255,7 +267,8 @@ int open_file(const char* path, int flags, mode_t mode) {
   if (!S_ISREG(status.st_mode) || (access != O_RDONLY && access != O_RDWR)) return descriptor;
   const bool is_empty = status.st_size == 0;
   const auto format = is_shared_hdf5 ? Format::hdf5 : is_empty ? std::nullopt : signature_of(descriptor);
-  if (const Result<> whole = format ? UndoFile::recover(descriptor) : Result<>{}; !whole)
+  if (const Result<> whole = format && !is_followed(status) ? UndoFile::recover(descriptor) : Result<>{};
+      !whole)
     return ::close(descriptor), fail_call(whole.error());
   if (access != O_RDWR || (!format && !is_empty)) return descriptor;
   UndoFile::recover_folder(path_behind(descriptor).parent_path());
@@ -289,6 +302,7 @@ bool has_library() { return is_loaded; }
 bool has_opened_any() { return newest != nullptr; }
 
 void note_steps() {
+  stepper = ::getpid();
   if (has_steps.exchange(true) || !is_loaded) return;
   // Those that were opened before this library was loaded.
   flushing::for_each_open_file([](flushing::Inode, int descriptor) {
@@ -335,7 +349,7 @@ Result<> save_all(Format format) {
 void keep_all() {
   for (const Slot* slot = newest; slot != nullptr; slot = slot->older) {
     const OpenFile& file = slot->file;
-    if (slot->user == ::getpid() && file.undo && !file.is_torn) ::unlink(file.undo->path().c_str());
+    if (slot->user == ::getpid() && file.undo && !file.is_torn) std::ignore = file.undo->remove();
   }
 }
 

@@ -2,13 +2,13 @@
 
 #define XXH_INLINE_ALL
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <xxhash.h>
 
 #include <ranges>
 
 #include "channel/undo_list.h"
 #include "client/connection/process.h"
-#include "client/output/file_bytes.h"
 #include "client/output/library_files.h"
 #include "client/output/lone_checkpoint.h"
 #include "job/participant.h"
@@ -50,8 +50,30 @@ Result<> UndoFile::make(int flags) {
   own_.reset(::open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC | flags, 0600));
   if (!own_) return fail_errno("cannot write " + path_.string());
   lock(own_, Holder::writer, F_RDLCK);
+  inode_ = status_behind(own_.get()).st_ino;
   return {};
 }
+
+PathRoom UndoFile::whereabouts() const {
+  const std::string_view made = path_.native();
+  const std::string_view name = made.substr(made.rfind('/'));
+  PathRoom room{};
+  const auto lies_after = [&](std::size_t folder) {
+    if (folder >= room.size() - name.size()) return false;
+    room[folder + name.copy(&room[folder], name.size())] = '\0';
+    struct stat file{};
+    // What cannot be looked at is not known to have gone.
+    return ::lstat(room.data(), &file) == 0 ? file.st_ino == inode_ : errno != ENOENT && errno != ENOTDIR;
+  };
+  if (lies_after(made.copy(room.data(), std::min(made.size() - name.size(), room.size())))) return room;
+  return lies_after(path_behind(descriptor_, room).rfind('/')) ? room : PathRoom{};
+}
+
+void UndoFile::reopen() {
+  if (!own_) own_.reset(::open(whereabouts().data(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+}
+
+bool UndoFile::remove() const { return ::unlink(whereabouts().data()) == 0 || errno == ENOENT; }
 
 void UndoFile::start_from(std::uint64_t length) {
   is_empty_ = false;
@@ -71,15 +93,17 @@ void UndoFile::start_from(std::uint64_t length) {
 
 Result<> UndoFile::empty() {
   if (is_empty_) return {};
-  if (!own_) own_.reset(::open(path_.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+  reopen();
   if (own_ ? ::ftruncate(own_.get(), 0) != 0 : errno != ENOENT)
     return fail_errno("cannot empty " + path_.string());
   is_empty_ = true;
   return {};
 }
 
-Result<UndoFile> UndoFile::begin(int descriptor, bool durable, std::uint64_t lone_checkpoint) {
+Result<UndoFile> UndoFile::begin(int descriptor, bool durable, std::uint64_t lone_checkpoint,
+                                 bool is_ended_by_path) {
   UndoFile undo{descriptor};
+  undo.head_.only_path = is_ended_by_path ? digest_of_path(undo.path_.native()) : 0;
   undo.head_.lone_checkpoint = lone_checkpoint;
   undo.durable_ = durable;
   ::unlink(undo.path_.c_str());
@@ -151,7 +175,7 @@ Result<> UndoFile::save(std::uint64_t from, std::uint64_t until) {
 }
 
 Result<> UndoFile::before_change(std::uint64_t from, std::uint64_t until, std::uint64_t length) {
-  if (!own_) own_.reset(::open(path_.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+  reopen();
   if (!own_) return errno == ENOENT ? Result<>{} : fail_errno("cannot write " + path_.string());
   if (is_empty_) start_from(length_of(descriptor_));
   head_.length_after = length;
@@ -176,7 +200,10 @@ void UndoFile::after_change(std::uint64_t at, std::string_view written) {
   std::ignore = write_at(own_.get(), 0, stored(head_));
   // A program that has many files open needs the descriptors itself.
   constexpr int share_of_descriptors = 32;
-  if (own_.get() > ::getdtablesize() / share_of_descriptors) own_.reset();
+  if (own_.get() <= ::getdtablesize() / share_of_descriptors) return;
+  void* const page = lock_holder_ ? MAP_FAILED : ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, own_.get(), 0);
+  if (page != MAP_FAILED) lock_holder_.reset(page, [](void* mapped) { ::munmap(mapped, 1); });
+  own_.reset();
 }
 
 UndoFile::Piece UndoFile::piece_at(std::uint64_t at, std::uint64_t bytes) const {
@@ -272,7 +299,8 @@ Result<> UndoFile::recover(int descriptor) {
     FDSM_TRY(pieces);
     const std::int64_t written_at = nanoseconds_of(status_behind(undo.own_.get()).st_mtim);
     const bool is_outdated =
-        head->lone_checkpoint != 0 && !lone_checkpoint::is_last(head->lone_checkpoint, written_at);
+        (head->lone_checkpoint != 0 && !lone_checkpoint::is_last(head->lone_checkpoint, written_at)) ||
+        (head->only_path != 0 && head->only_path != digest_of_path(undo.path_.native()));
     if (is_outdated || !undo.is_as_left(*pieces)) {
       const std::string unused = undo.path_.string() + "-unused";
       if (pieces->empty()) return ::unlink(undo.path_.c_str()), Result<>{};
@@ -281,7 +309,7 @@ Result<> UndoFile::recover(int descriptor) {
                       : " has changed since its writer was killed",
           ", so its last writes are not undone. If it is the same file, and damaged, copy " + unused +
               " to " + undo.path_.string());
-      undo.head_.lone_checkpoint = 0;
+      undo.head_.lone_checkpoint = undo.head_.only_path = 0;
       if (is_outdated) std::ignore = write_at(undo.own_.get(), 0, stored(undo.head_));
       return ::rename(undo.path_.c_str(), unused.c_str()) == 0 ? Result<>{}
                                                                : fail_errno("cannot write " + unused);

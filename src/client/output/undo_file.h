@@ -5,9 +5,11 @@
 #include <array>
 #include <atomic>
 #include <filesystem>
+#include <memory>
 #include <string_view>
 #include <vector>
 
+#include "client/output/file_bytes.h"
 #include "system/fd.h"
 #include "system/result.h"
 
@@ -17,7 +19,9 @@ namespace fdsm {
 class UndoFile {
  public:
   /// Unless it is `durable`, it bears only the loss of its process, and not that of the host.
-  [[nodiscard]] static Result<UndoFile> begin(int descriptor, bool durable, std::uint64_t lone_checkpoint);
+  /// `is_ended_by_path` if checkpoints are another process's, which misses it once its folder has moved.
+  [[nodiscard]] static Result<UndoFile> begin(int descriptor, bool durable, std::uint64_t lone_checkpoint,
+                                              bool is_ended_by_path);
   /// One that several processes fill. It takes only save_in_turn().
   [[nodiscard]] static Result<UndoFile> join(int descriptor);
   [[nodiscard]] static std::filesystem::path path_for(int descriptor);
@@ -37,6 +41,8 @@ class UndoFile {
   /// It is empty, and the file has another name by now.
   [[nodiscard]] bool is_left_behind() const { return is_empty_ && path_for(descriptor_) != path_; }
 
+  /// False with errno set. Takes no lock and allocates nothing.
+  [[nodiscard]] bool remove() const;
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
 
   /// Of the job whose rank this process is, once it has attached.
@@ -54,11 +60,12 @@ class UndoFile {
   };
   /// The stored form.
   struct Head {
-    std::array<char, 8> format{'f', 'd', 'u', 'n', 'd', 'o', '1', '\n'};
+    std::array<char, 8> format{'f', 'd', 'u', 'n', 'd', 'o', '2', '\n'};
     std::uint64_t cluster = 0;  ///< These three are zero outside a job.
     std::uint64_t attempt = 0;
     std::uint64_t lineage = 0;
     std::uint64_t lone_checkpoint = 0;  ///< Or zero, if it needs none.
+    std::uint64_t only_path = 0;        ///< Its digest, or zero if it is good anywhere.
     std::uint64_t length = 0;           ///< To go back to.
     // These tell the file from one that somebody else has changed or replaced since.
     std::uint64_t length_before = 0;
@@ -70,6 +77,9 @@ class UndoFile {
 
   explicit UndoFile(int descriptor) : descriptor_(descriptor), path_(path_for(descriptor)) {}
   [[nodiscard]] Result<> make(int flags);
+  /// It may have moved with the file's folder. Empty if it has gone.
+  [[nodiscard]] PathRoom whereabouts() const;
+  void reopen();
   void start_from(std::uint64_t length);
   [[nodiscard]] Result<> before_change(std::uint64_t from, std::uint64_t until, std::uint64_t length);
   [[nodiscard]] Result<> save(std::uint64_t from, std::uint64_t until);
@@ -84,6 +94,8 @@ class UndoFile {
   int descriptor_;  ///< Of the file that is changed.
   std::filesystem::path path_;
   Fd own_;
+  std::shared_ptr<void> lock_holder_;  ///< A mapping keeps the writer's lock, with no descriptor.
+  std::uint64_t inode_ = 0;
   Head head_;
   bool is_empty_ = true;
   bool durable_ = false;
