@@ -133,6 +133,9 @@ int fdsm_keep_file(fdsm_t* dsm, const char* path);
 /* The same, for one that is written through a buffer which fdsm cannot see. flush(stream) returns zero for
  * success. It is called now, before each restore, and after the functions of fdsm_before_checkpoint. */
 int fdsm_keep_stream(fdsm_t* dsm, const char* path, int (*flush)(void* stream), void* stream);
+/* For bindings. That function of fdsm_before_checkpoint or fdsm_keep_stream may be called again for the same
+ * checkpoint. It then neither calls fdsm nor waits for a thread that does. */
+int fdsm_note_repeatable(fdsm_t* dsm, int (*function)(void* argument), void* argument);
 
 enum { FDSM_SUM = 1, FDSM_MIN = 2, FDSM_MAX = 3 };
 /* A barrier that also combines every rank's `count` elements of `type`, such as FDSM_FLOAT64, and leaves the

@@ -19,10 +19,14 @@ The library sees a program's calls, and the address and bytes of each protected 
 Two rules that need no guess were weighed against those pairs. *Hand a value out once for each rank and attempt* gives the second pair's first program a wrong answer.
 *Fail a job that leaves a saved value unclaimed* refuses the fourth pair's, and any run that does not reach one of its routines.
 
-## A hang that stays
+## Hangs that stay
 
 In `section-awaits-checkpoint`, a rank's child holds a lock and polls for a file. In one run a third party made the file after 50 s, and the job finished, as is promised for a long section.
 In another only the rank would have made it, after its checkpoint, and the job hung. The program was the same, so any bound that ends the second also refuses a first.
+
+In `helper-awaits-checkpoint`, a process has run its functions, its helper asks for a lock, and another rank stays away. That rank may need the section, or may only be slow, and nothing shows which.
+If it is slow, the manual of 0.3.0 promises a checkpoint without the section. Once the section is in, each way on breaks that program. A second run of the functions was built, and repeated a row of a log.
+With none, what a function has packed is older than the block, as was also seen. A refusal ends a sound job. So only keeping the section out serves it, and that hangs the other.
 
 ## Refusals that stay
 

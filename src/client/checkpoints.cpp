@@ -9,6 +9,7 @@
 #include "client/output/flushing.h"
 #include "client/output/listed_undo.h"
 #include "client/output/lone_checkpoint.h"
+#include "client/output/shut_sections.h"
 #include "client/output/writer_guard.h"
 #include "job/participant.h"
 #include "job/refused_inputs.h"
@@ -80,6 +81,7 @@ int see_out(Attachment& self, OpenCall& call, Answer answer) {
     call.begun = call.all_have_come = true;
     if (answer.value == call::Checkpoint::prepare_again) {
       const auto whole = Caller::Whole::to_the_end(*self.link);
+      const flushing::ShutSections shut;
       note_result(call, flush_again(static_cast<std::size_t>(self.place->ranks)));
     }
     if (answer.value != call::Checkpoint::check_copies) {
@@ -118,7 +120,7 @@ int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {
     const call::Checkpoint made{.purpose = call.purpose,
                                 .occasion = occasion,
                                 .copies = copies_of(call),
-                                .has_functions = has_functions() || has_named_streams()};
+                                .has_functions = has_unrepeatable_functions()};
     return see_out(self, call, call.all_have_come ? answer_node(self, made) : ask_node(self, made));
   });
   const bool stays_open = code == FDSM_UNKNOWN || (code == FDSM_UNAVAILABLE && call.begun);
@@ -177,13 +179,19 @@ void put_back(Attachment& self, OpenCall& call, std::uint64_t step) {
 }
 
 int restore_as_rank(Attachment& self, OpenCall& call) {
+  bool must_meet = true;
   if (!call.restored_step) {
     const Answer answer = ask_node(self, {.purpose = call.purpose, .copies = copies_of(call)});
     if (answer.outcome != Outcome::ok) return raw(answer.outcome);
+    flushing::ShutSections shut;
     put_back(self, call, answer.value);
-    if (!std::holds_alternative<Combined>(answer.report)) return FDSM_OK;
+    call.moved_descriptors = std::move(shut.moved_descriptors);
+    must_meet = std::holds_alternative<Combined>(answer.report);
   }
-  return raw(self.link->call(call::Barrier{{.kind = Purpose::Kind::restore, .part = 1}}).outcome);
+  const call::Barrier all_are_back{{.kind = Purpose::Kind::restore, .part = 1}};
+  const Outcome met = must_meet ? self.link->call(all_are_back).outcome : Outcome::ok;
+  if (met == Outcome::ok) std::ranges::for_each(call.moved_descriptors, flushing::reset_c_files);
+  return raw(met);
 }
 
 int restore_alone(Attachment& self, OpenCall& call, Timeout timeout) {

@@ -1,6 +1,7 @@
 // The C API's locks.
 #include "client/attachment.h"
 #include "client/connection/held_locks.h"
+#include "client/output/shut_sections.h"
 
 namespace fdsm {
 namespace {
@@ -25,8 +26,10 @@ int fdsm_lock(fdsm_t* dsm, uint32_t id) {
   return with_attachment(dsm, [&](Attachment& self) -> int {
     if (const auto tied = self.link->member().tie(); !tied)
       return fail(Outcome::invalid, tied.error().message);
+    const pid_t thread = ::gettid();
+    const flushing::LockWaiter waiter{thread};
     const Outcome outcome = Caller{*self.link, self.timeout()}.make(
-        call::Lock{{LockSpace::program, id}, static_cast<std::uint32_t>(::gettid())});
+        call::Lock{{LockSpace::program, id}, static_cast<std::uint32_t>(thread)});
     if (outcome == Outcome::ok || outcome == Outcome::holder_died) held_locks::taken(*self.link, id);
     return raw(outcome);
   });

@@ -26,9 +26,19 @@ std::vector<Callback> all_of(std::vector<Callback> Preparations::* list) {
   return callbacks;
 }
 
-Result<> flush_named_streams() {
-  for (const Callback& flush : all_of(&Preparations::flushes)) FDSM_TRY(run(flush, "fdsm_keep_stream"));
+bool is_repeatable(const Callback& callback) {
+  return std::ranges::count(all_of(&Preparations::repeatable), callback) != 0;
+}
+
+Result<> run_all(std::vector<Callback> Preparations::* list, const std::string& giver, bool repeats) {
+  for (const Callback& callback : all_of(list)) {
+    if (!repeats || is_repeatable(callback)) FDSM_TRY(run(callback, giver));
+  }
   return {};
+}
+
+Result<> flush_named_streams(bool repeats = false) {
+  return run_all(&Preparations::flushes, "fdsm_keep_stream", repeats);
 }
 
 int prepare(const std::string& refusal, const std::function<Result<>()>& stages) {
@@ -38,12 +48,10 @@ int prepare(const std::string& refusal, const std::function<Result<>()>& stages)
 }
 
 // Each stage may write into the buffers of the next.
-int run_and_flush(bool runs_functions, std::size_t processes, bool joins_anyway) {
+int run_and_flush(bool repeats, std::size_t processes, bool joins_anyway) {
   const auto by_itself = [&]() -> Result<> {
-    if (!runs_functions) return flushing::flush_output();
-    for (const Callback& callback : all_of(&Preparations::callbacks))
-      FDSM_TRY(run(callback, "fdsm_before_checkpoint"));
-    FDSM_TRY(flush_named_streams());
+    FDSM_TRY(run_all(&Preparations::callbacks, "fdsm_before_checkpoint", repeats));
+    FDSM_TRY(flush_named_streams(repeats));
     return flushing::flush_output();
   };
   return prepare("no checkpoint was taken: ", [&] {
@@ -56,15 +64,19 @@ int run_and_flush(bool runs_functions, std::size_t processes, bool joins_anyway)
 }  // namespace
 
 bool has_functions() { return !all_of(&Preparations::callbacks).empty(); }
-bool has_named_streams() { return !all_of(&Preparations::flushes).empty(); }
 bool is_preparing() { return prepares; }
+
+bool has_unrepeatable_functions() {
+  return !std::ranges::all_of(all_of(&Preparations::callbacks), is_repeatable) ||
+         !std::ranges::all_of(all_of(&Preparations::flushes), is_repeatable);
+}
 
 int prepare_checkpoint(std::size_t processes, bool joins_anyway) {
   if (prepares) return fail(Outcome::invalid, "a function that runs before a checkpoint cannot take one");
-  return run_and_flush(/*runs_functions=*/true, processes, joins_anyway);
+  return run_and_flush(/*repeats=*/false, processes, joins_anyway);
 }
 
-int flush_again(std::size_t processes) { return run_and_flush(/*runs_functions=*/false, processes, true); }
+int flush_again(std::size_t processes) { return run_and_flush(/*repeats=*/true, processes, true); }
 
 int prepare_cut(bool has_stepped) {
   const auto callbacks =
@@ -88,6 +100,17 @@ int fdsm_before_checkpoint(fdsm_t* dsm, int (*function)(void*), void* argument) 
     } else {
       std::erase_if(callbacks, [&](const auto& callback) { return callback.argument == argument; });
     }
+    return FDSM_OK;
+  });
+}
+
+int fdsm_note_repeatable(fdsm_t* dsm, int (*function)(void*), void* argument) {
+  return fdsm::with_attachment(dsm, [&](fdsm::Attachment& self) -> int {
+    if (self.link->inherited()) return raw(fdsm::Caller{*self.link, {}}.standing());
+    const std::lock_guard lock{self.preparations.mutex};
+    auto& known = self.preparations.repeatable;
+    const fdsm::Callback callback{function, argument};
+    if (std::ranges::count(known, callback) == 0) known.push_back(callback);
     return FDSM_OK;
   });
 }

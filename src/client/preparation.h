@@ -16,6 +16,7 @@ struct Preparations {
   std::mutex mutex;
   std::vector<Callback> callbacks;
   std::vector<Callback> flushes;
+  std::vector<Callback> repeatable;  ///< Of either kind.
 };
 
 /// Calls the functions of all the process's handles, and flushes its output. Those may call
@@ -25,15 +26,15 @@ struct Preparations {
 /// A step `joins_anyway`. Any other call that fails may be repeated, while the other ranks wait in their
 /// first.
 [[nodiscard]] int prepare_checkpoint(std::size_t processes, bool joins_anyway);
-/// The same without the functions, once all ranks have come.
+/// The same with only the repeatable functions, once all ranks have come.
 [[nodiscard]] int flush_again(std::size_t processes);
 /// The same before a restore, or what is still in a buffer would outlast the cut. Until the program has begun
 /// its steps, the functions of fdsm_before_checkpoint are left out, since what they use may not exist yet.
 [[nodiscard]] int prepare_cut(bool has_stepped);
 /// Whether fdsm_before_checkpoint has given any handle one.
 [[nodiscard]] bool has_functions();
-/// The same for fdsm_keep_stream.
-[[nodiscard]] bool has_named_streams();
+/// Whether it or fdsm_keep_stream has given any one that flush_again() leaves out.
+[[nodiscard]] bool has_unrepeatable_functions();
 /// Whether this thread is in the middle of a preparation.
 [[nodiscard]] bool is_preparing();
 

@@ -76,34 +76,6 @@ class KnownIssues(ModelTest):
         with known_issue("lone-worker-rotation-refused"):
             self.assertEqual(status, 0, output)
 
-    def test_a_restore_ends_while_a_thread_that_holds_a_kept_stream_takes_a_lock(self):
-        source = """
-            #include <pthread.h>
-            static fdsm_t* dsm; static FILE* lines; static _Atomic long* word;
-            static void give_up(int number) { _exit(7); }
-            static void* help(void* unused) {
-              flockfile(lines), fputs("to be cut", lines), fflush(lines);
-              for (*word = 1; *word;) usleep(1000);
-              CHECK(!fdsm_lock(dsm, 1) && !fdsm_unlock(dsm, 1));
-              return funlockfile(lines), unused;
-            }
-            int main(void) {
-              pthread_t thread;
-              CHECK(!fdsm_attach(0, &dsm) && !fdsm_map(dsm, (void**)&word));
-              CHECK(!fdsm_keep_file(dsm, "log") && !fdsm_restore(dsm, 0));
-              lines = fopen("log", "a"), pthread_create(&thread, 0, help, 0);
-              while (!*word) usleep(1000);
-              signal(SIGALRM, give_up), alarm(3);
-              CHECK(!fdsm_restore(dsm, 0) && !pthread_join(thread, 0));
-              return alarm(0), fdsm_detach(dsm);
-            }
-            """
-        model = self.build("model.c", source, "-pthread")
-        status, output = attempt(*self.launcher("--max-restarts", 0), *model, cwd=self.folder)
-        self.assertIn(status, (0, 7), output)
-        with known_issue("restore-awaits-helpers-stream"):
-            self.assertEqual(status, 0, output)
-
     def test_a_heading_that_only_a_function_flushes_comes_once(self):
         self.job(python("""
             rows = ["heading,"]

@@ -202,6 +202,42 @@ class Writers(ModelTest):
             os.chmod("log", 0o400), block.checkpoint(1), block.restore()
             """))
 
+    def test_a_restore_does_not_wait_for_a_fortran_statement_that_takes_a_lock(self):
+        (self.folder / "main.c").write_text("""
+            #include <fdsm.h>
+            #include <pthread.h>
+            #include <stdio.h>
+            #include <unistd.h>
+            void note(void);
+            static fdsm_t* dsm; static _Atomic long* word;
+            int ticket(void) {
+              for (*word = 1; *word;) usleep(1000);
+              return fdsm_lock(dsm, 1) || fdsm_unlock(dsm, 1) ? 0 : 7;
+            }
+            static void* help(void* flushed_last) {
+              while (lseek(fileno(flushed_last), 0, SEEK_CUR) == 0) usleep(1000);
+              return note(), flushed_last;
+            }
+            int main(void) {
+              pthread_t thread; FILE* other = tmpfile();
+              if (fdsm_attach(0, &dsm) || fdsm_map(dsm, (void**)&word)) return 3;
+              const int helps = fdsm_rank(dsm) == 0;
+              if ((helps && fdsm_keep_file(dsm, "log")) || fdsm_restore(dsm, 0)) return 4;
+              if (helps) fputc('x', other), pthread_create(&thread, 0, help, other);
+              while (!helps && !*word) usleep(1000);
+              return fdsm_restore(dsm, 0) || (helps && pthread_join(thread, 0)) || fdsm_detach(dsm);
+            }""")
+        source = """
+            subroutine note() bind(c)
+              interface
+                integer function ticket() bind(c); end
+              end interface
+              open (10, file='log'); write (10, '(a)') 'to be cut'; flush (10)
+              write (10, '(i1)') ticket(); close (10)
+            end"""
+        self.job(self.build("note.f90", source, "main.c", "-pthread"), ranks=2)
+        self.assertEqual(self.text(), "7\n")
+
 
 class LostHost(ModelTest, HostsTest):
     def test_a_rank_that_wakes_with_its_node_after_the_job_has_gone_on_writes_nothing(self):

@@ -96,6 +96,23 @@ class Neighbours(ScriptTest):
         )
         self.assertNotIn("has yet to protect", output)
 
+    TURNS = """
+        halos = numpy.memmap("window", "i8", shape=(3, 4)); step = block.restore()
+        for number, order in enumerate(([0, 1, 2], [2, 1, 0], [1, 0, 2])):
+            for turn in order:
+                if turn == rank:
+                    block.protect(f"halo {number}", halos[number, rank : rank + 1])
+                block.allreduce(1) if number else block.barrier()
+        assert step == 0 or (halos[:, :3] == 1).all()
+        if step == 0:
+            halos[:, rank] = 1; block.checkpoint(1); halos[:, rank] = 0; die()
+        """
+
+    def test_ranks_that_take_turns_between_collective_calls_do_not_wait(self):
+        output = self.job(self.TURNS, ranks=3)
+        self.assertIn("restart 1", output)
+        self.assertNotIn("has yet to protect", output)
+
     def test_a_put_from_a_rank_that_lacks_the_name(self):
         output = self.job(
             """
@@ -148,7 +165,7 @@ class Latecomers(ScriptTest):
 
     def test_once_it_has_come_all_wait_for_the_next_name_again(self):
         (self.folder / "window").write_bytes(bytes(48))
-        self.job(
+        output = self.job(
             """
             halos = numpy.memmap("window", "i8", shape=(3, 2)); halos[:, rank] = 0; step = block.restore()
             if rank == 0:
@@ -163,6 +180,8 @@ class Latecomers(ScriptTest):
                 block.checkpoint(1); die()
             """
         )
+        with known_issue("unseen-turns-wait"):
+            self.assertNotIn("has yet to protect", output)
 
 
 class InAJob(ScriptTest):

@@ -32,7 +32,7 @@ class Sections(ScriptTest):
         source = """
             static fdsm_t* dsm; static FILE* lines; static long *taken, done;
             static void* help(void* unused) {
-              for (sleep(15);; CHECK(!fdsm_unlock(dsm, 1))) {
+              for (sleep(15), flockfile(lines);; CHECK(!fdsm_unlock(dsm, 1))) {
                 CHECK(!fdsm_lock(dsm, 1));
                 ++*taken, fclose(fopen("began", "w")), usleep(100000), ++done, fputc('x', lines);
               }
@@ -68,3 +68,43 @@ class Sections(ScriptTest):
             assert taken[0] == done[0] == os.path.getsize("log") == 1
             """
         self.job(code, ranks=1)
+
+
+class Helpers(ScriptTest):
+    def test_pythons_own_functions_keep_no_section_out(self):
+        self.job("""
+            import tables, threading
+            block.protect("done", done := numpy.zeros(1)); rank or block.keep_file("log")
+            if block.restore() == 1:
+                sys.exit(not rank and not done[0] == os.path.getsize("log") > 0)
+            def help(lines=open("log", "a")):
+                time.sleep(15)
+                with block.lock(1):
+                    done[0] += 1; lines.write("x"); append("helped", "")
+            await_file("helped") if rank else threading.Thread(target=help).start()
+            block.checkpoint(1); die()
+            """)
+
+    def test_a_restore_waits_for_no_stream_that_one_holds_and_cuts_none_of_its_section(self):
+        source = """
+            static fdsm_t* dsm; static FILE* lines; static _Atomic long* word;
+            static void* flush_all(void* unused) { return fflush(0), unused; }
+            static void* help(void* unused) {
+              pthread_t other;
+              flockfile(lines), fputs("to be cut", lines);
+              for (*word = 1; *word == 1;) usleep(1000);
+              pthread_create(&other, 0, flush_all, 0);
+              CHECK(!fdsm_lock(dsm, 1) && !ftell(lines) && fputs("x", lines) >= 0 && !fdsm_unlock(dsm, 1));
+              return funlockfile(lines), pthread_join(other, 0), unused;
+            }
+            int main(void) {
+              pthread_t thread;
+              CHECK(!fdsm_attach(0, &dsm) && !fdsm_map(dsm, (void**)&word));
+              CHECK(!fdsm_keep_file(dsm, "log") && !fdsm_restore(dsm, 0));
+              lines = fopen("log", "a"), setbuf(lines, 0), pthread_create(&thread, 0, help, 0);
+              while (!*word) usleep(1000);
+              CHECK(!fdsm_restore(dsm, 0) && !pthread_join(thread, 0));
+              return fdsm_detach(dsm);
+            }"""
+        run(*self.command(1), c_program(self.folder, source), cwd=self.folder)
+        self.assertEqual(self.text(), "x")

@@ -35,7 +35,7 @@ class Attachment:
         self.callbacks = Callbacks(handle)
         self.protected = Protected()
         self.kept_files = KeptFiles()
-        self.flush_kept_files = self.callbacks.for_c(self.kept_files.flush)
+        self.flush_kept_files = self.callbacks.for_c(self.kept_files.flush, is_own=True)
         self._flushes_tables = False
 
     def __del__(self, getpid: Callable[[], int] = os.getpid, library: ctypes.CDLL = c) -> None:
@@ -55,7 +55,7 @@ class Attachment:
 
     def checkpoint(self, function: Callable[..., int], step: int) -> None:
         if not self._flushes_tables and "tables.file" in sys.modules:
-            self.callbacks.add(flush_tables)
+            self.callbacks.add(flush_tables, is_own=True)
             self._flushes_tables = True
         with raising_theirs():
             self.call(function, step)

@@ -345,7 +345,7 @@ class Block:
         """Each checkpoint begins with `function`, such as a file's flush, and raises what that raises."""
         if not callable(function):
             raise Invalid(f"before_checkpoint takes a function, not {type(function).__name__}")
-        self._open.callbacks.add(function)
+        self._open.callbacks.add(function, is_own=False)
         self._open.protected.check_after(self._open.callbacks)
 
     def protect(self, name: str, data: NDArray[Any] | bytearray | memoryview) -> None:

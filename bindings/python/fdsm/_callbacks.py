@@ -43,10 +43,11 @@ class Callbacks:
         self._functions: dict[object, Callable[[], object]] = {}
         self._for_c: list[object] = []
 
-    def add(self, function: Callable[[], object]) -> None:
-        check(c.fdsm_before_checkpoint(self._handle, self.for_c(function), None))
+    def add(self, function: Callable[[], object], *, is_own: bool) -> None:
+        check(c.fdsm_before_checkpoint(self._handle, self.for_c(function, is_own=is_own), None))
 
-    def for_c(self, function: Callable[[], object]) -> object:
+    def for_c(self, function: Callable[[], object], *, is_own: bool) -> object:
+        """This package's own may be repeated, which lets a helper thread's section into a checkpoint."""
         key, functions = object(), self._functions
 
         def call() -> int:
@@ -60,6 +61,8 @@ class Callbacks:
 
         functions[key] = function
         self._for_c.append(for_c := Callback(_without_entry(call)))
+        if is_own:
+            check(c.fdsm_note_repeatable(self._handle, for_c, None))
         return for_c
 
     def clear(self) -> None:

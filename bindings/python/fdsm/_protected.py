@@ -97,7 +97,7 @@ class Protected:
     def check_after(self, callbacks: Callbacks) -> None:
         """Has checkpoints call check() after the functions so far, which may protect new arrays."""
         self._checks = number = self._checks + 1
-        callbacks.add(lambda: self.check() if number == self._checks else None)
+        callbacks.add(lambda: self.check() if number == self._checks else None, is_own=True)
 
     def check(self) -> None:
         for name, array in list(self._arrays.items()):

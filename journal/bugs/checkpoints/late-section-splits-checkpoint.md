@@ -7,6 +7,6 @@
 - **Fix:** A node notes when it lets a caller's own section in, and now does that only if one is waiting. Once none is left, all ranks flush and copy
   again while new ones stay out. At first they also ran their functions again. A second tester showed one that then waited for a mutex of the helper,
   and one whose barrier was refused. Both work on 0.3.0. So a process with functions gets no section during its call, as there. That leaves the known
-  issue `helper-awaits-checkpoint`.
+  issue `helper-awaits-checkpoint`, but [not for Python's own](pythons-flush-keeps-helper-out.md).
 - **Test:** `Sections.test_a_helpers_are_whole_in_the_block_variables_and_files`, `Gathering.ItIsNotIfTheProcessHasRunFunctionsForTheCall`.
 - **Cost:** In that case only, the block is cut twice.

@@ -1,8 +1,11 @@
-# A restore waits for a stream that a thread holds (open)
+# A restore waited for a stream that a thread held
 
 - **Found by:** an independent tester.
 - **How it showed:** A rollback hung if a thread called `fdsm_lock` while it held a kept log by `flockfile`. The release passes.
-- **Cause:** From reading the code: since [sections stay shut](restore-cuts-workers-new-line.md) until private state is back, the lock waits for the
-  restore, whose flush waits for the stream.
-- **Fix:** None has been tried.
-- **Test:** `restore-awaits-helpers-stream` in `output.known_issues`, which is expected to fail.
+- **Cause:** Since [sections stay shut](restore-cuts-workers-new-line.md) until private state is back, the lock waited for the restore, whose reset of
+  the `FILE` waited for the stream. So did the reset of Fortran's units, and a checkpoint's second flush.
+- **Fix:** While sections are shut, the library waits for no stream whose holder is in `fdsm_lock`. It borrows that stream, and the holder stays in
+  its call until it has it back. A `FILE` is reset only once sections are open, since even the list of them may be locked by a thread that waits for one.
+  Letting the restoring process's own sections in was rejected: a thread that gets a lock which the restore has freed would have its line cut.
+- **Test:** `Helpers.test_a_restore_waits_for_no_stream_*`, `Writers.test_a_restore_does_not_wait_for_a_fortran_*`, `Sections.test_a_helpers_*`.
+- **Cost:** `fdsm_lock` takes a mutex of its process twice.

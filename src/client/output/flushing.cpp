@@ -15,6 +15,7 @@
 #include "client/output/gates.h"
 #include "client/output/kept_paths.h"
 #include "client/output/rewritten_files.h"
+#include "client/output/shut_sections.h"
 #include "system/environment.h"
 
 // A program that has one of these libraries linked in then exports what a flush needs.
@@ -188,8 +189,9 @@ Result<> return_to_end(KeptPath& file) {
   const auto writers = writers_of(file);
   FDSM_TRY(writers);
   if (writers->empty()) return {};
+  ShutSections* const shut = ShutSections::current();
   for (const int descriptor : *writers) {
-    reset_c_files(descriptor);
+    shut != nullptr ? shut->moved_descriptors.push_back(descriptor) : reset_c_files(descriptor);
     ::lseek(descriptor, 0, SEEK_END);
   }
   for (const Runtime runtime : runtimes_of(fortran)) FDSM_TRY(reset_fortran_units(runtime, file));

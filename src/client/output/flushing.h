@@ -75,7 +75,8 @@ class Runtime {
 [[nodiscard]] Flush cxx_streams(Runtime runtime);
 [[nodiscard]] Result<> flush_c_files();
 
-// For return_to_end(). The first comes before the descriptor is moved, and the second after.
+// For return_to_end(). The first comes before the descriptor is moved, unless sections are shut, and the
+// second after.
 void reset_c_files(int descriptor);
 [[nodiscard]] Result<> reset_fortran_units(Runtime runtime, KeptPath& file);
 

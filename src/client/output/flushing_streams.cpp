@@ -12,6 +12,7 @@
 #include "client/interpose/loaded_object.h"
 #include "client/output/flushing.h"
 #include "client/output/kept_paths.h"
+#include "client/output/shut_sections.h"
 
 // NOLINTBEGIN(*-reserved-identifier,*-identifier-naming,cert-dcl*): glibc exports these, with no header.
 extern "C" {
@@ -70,6 +71,15 @@ void note_loss(FILE* file, int error) {
   if (KeptPath* const kept = KeptPath::of(::fileno_unlocked(file))) kept->note_failure(error);
 }
 
+/// One that has been told to seek remembers it. A section may ask for it before a restore's reset has come.
+void forget_offset_if_kept(FILE* file) {
+  if (::__fwritable(file) == 0 || file->_offset < 0 || KeptPath::of(::fileno_unlocked(file)) == nullptr ||
+      ::ftrylockfile(file) != 0)
+    return;
+  if (::__fpending(file) == 0) std::ignore = ::fflush_unlocked(file);
+  ::funlockfile(file);
+}
+
 }  // namespace
 
 Flush cxx_streams(Runtime runtime) {
@@ -95,27 +105,30 @@ Result<> flush_c_files() {
   const thread_timers::HeldSignals uninterrupted;
   Result<> result;
   std::set<FILE*> flushed;
+  ShutSections* const shut = ShutSections::current();
   for (int round = 0;; ++round) {
     bool busy = false;
     _IO_list_lock();
     for (FILE* file = _IO_iter_begin(); file != nullptr; file = _IO_iter_next(file)) {
       if (::ferror_unlocked(file) != 0 && ::__fwritable(file) != 0) note_loss(file, EIO);
+      if (::__fpending(file) == 0) forget_offset_if_kept(file);
       if (::__fpending(file) == 0 || flushed.contains(file)) continue;
+      const bool is_borrowed = shut != nullptr && shut->borrow(*file);
       // Its holder may be waiting for the list. But one that floods a slow pipe is hardly ever without it.
-      if (round >= rounds_before_queueing) {
+      if (round >= rounds_before_queueing && shut == nullptr) {
         ::flockfile(file);
-      } else if (::ftrylockfile(file) != 0) {
+      } else if (!is_borrowed && ::ftrylockfile(file) != 0) {
         busy = true;
         continue;
       }
       pollfd room{.fd = ::fileno(file), .events = POLLOUT};
       if (room.fd >= 0) ::poll(&room, 1, -1);
       errno = 0;
-      if (const int error = std::fflush(file) == 0 ? 0 : errno; is_loss(error)) {
+      if (const int error = ::fflush_unlocked(file) == 0 ? 0 : errno; is_loss(error)) {
         note_loss(file, error);
         result = outcome_for("the FILE of descriptor " + std::to_string(room.fd), error);
       }
-      ::funlockfile(file);
+      if (!is_borrowed) ::funlockfile(file);
       flushed.insert(file);
     }
     _IO_list_unlock();

@@ -11,6 +11,7 @@
 #include "client/interpose/interposed.h"
 #include "client/interpose/loaded_object.h"
 #include "client/output/kept_paths.h"
+#include "client/output/shut_sections.h"
 #include "system/clock.h"
 
 namespace fdsm::flushing {
@@ -115,7 +116,8 @@ int lock_unit(pthread_mutex_t* mutex) {
   const int error = errno;
   for (timespec until{}; ::pthread_mutex_timedlock(mutex, &until) != 0;) {
     const int holder = __atomic_load_n(&mutex->__data.__owner, __ATOMIC_RELAXED);
-    if (holder == ::gettid() || waits_in_read(holder)) {
+    ShutSections* const shut = ShutSections::current();
+    if (holder == ::gettid() || waits_in_read(holder) || (shut != nullptr && shut->borrow(*mutex))) {
       borrowed_unit = mutex;
       break;
     }

@@ -59,6 +59,7 @@ enum class Sight : std::uint8_t {
   not_yet,
   nothing_to_await,
   all_are_back,
+  in_next_meeting,   ///< So that rank cannot protect the name before this one has gone on.
   other_name_first,  ///< That rank waits for one which this rank has yet to protect.
 };
 
@@ -67,6 +68,15 @@ Return namesake(const RankStore& in, const RankStore::Entry& of) {
   return entry != nullptr && entry->step == of.step && entry->begun_at == of.begun_at
              ? Return{entry->returned}
              : Return::restored;
+}
+
+bool is_meeting(Return state) { return state == Return::meets_even || state == Return::meets_odd; }
+
+/// Enough for each rank to have a few turns.
+std::uint64_t marks_between_names(const RankStore& store) {
+  constexpr std::uint64_t at_least = 64;
+  constexpr std::uint64_t for_each_rank = 4;
+  return at_least + for_each_rank * store.reserve().all_ranks().value_or(std::vector<std::uint32_t>{}).size();
 }
 
 bool is_announced(const RankStore& store, const std::string& name) {
@@ -88,11 +98,12 @@ std::optional<Return> namesake_of(std::uint32_t rank, const RankStore& store, co
 }
 
 /// The lowest rank looks at all others, and those only at the lowest.
-Sight look_at(std::uint32_t rank, const RankStore& store, const RankStore::Entry& own) {
+Sight look_at(std::uint32_t rank, const RankStore& store, const RankStore::Entry& own, Return next_meeting) {
   const auto other = RankStore::open(store.reserve(), rank);
   if (!other) return Sight::not_yet;  // It is writing its table.
   const Return theirs = namesake(*other, own);
   if (theirs == Return::gone_on) return Sight::all_are_back;
+  if (is_meeting(theirs) && theirs == next_meeting) return Sight::in_next_meeting;
   if (theirs == Return::restored || theirs == Return::gone_ahead ||
       (rank > store.rank() && theirs == Return::waits))
     return Sight::nothing_to_await;
@@ -102,13 +113,15 @@ Sight look_at(std::uint32_t rank, const RankStore& store, const RankStore::Entry
   return awaits_us ? Sight::other_name_first : Sight::not_yet;
 }
 
-Sight await_others(const RankStore& store, std::span<const std::uint32_t> ranks,
-                   const RankStore::Entry& own) {
+Sight await_others(const RankStore& store, std::span<const std::uint32_t> ranks, const RankStore::Entry& own,
+                   Return next_meeting) {
   const Time until = boot_time() + patience;
+  Sight whole = Sight::all_are_back;
   for (const std::uint32_t rank : ranks) {
     while (rank != store.rank()) {
-      const Sight sight = look_at(rank, store, own);
-      if (sight == Sight::nothing_to_await) break;
+      const Sight sight = look_at(rank, store, own, next_meeting);
+      if (sight == Sight::in_next_meeting) whole = sight;
+      if (sight == Sight::nothing_to_await || sight == Sight::in_next_meeting) break;
       if (sight != Sight::not_yet) return sight;
       if (boot_time() >= until) {
         say("rank " + std::to_string(store.rank()) + " goes on, though rank " + std::to_string(rank),
@@ -119,10 +132,34 @@ Sight await_others(const RankStore& store, std::span<const std::uint32_t> ranks,
       pause_briefly();
     }
   }
-  return Sight::all_are_back;
+  return whole;
 }
 
 }  // namespace
+
+Return Namesakes::next_meeting() {
+  return std::atomic_ref{meetings_} % 2 == 0 ? Return::meets_odd : Return::meets_even;
+}
+
+bool Namesakes::marks_meetings() const { return marks_left_ != 0 && std::this_thread::get_id() == restorer_; }
+
+void Namesakes::begin_meeting(RankStore& store) {
+  if (!std::exchange(has_looked_, true)) marks_left_ = marks_between_names(store);
+  bool any = false;
+  for (const RankStore::Entry& entry : store.entries()) {
+    if (entry.has_value == 0 || entry.returned != Return::awaited || !arrays::check_name(entry.name.data()))
+      continue;
+    store.entry(entry.name.data()).returned = next_meeting();
+    any = true;
+  }
+  marks_left_ = any ? marks_left_ - 1 : 0;
+}
+
+void Namesakes::end_meeting(RankStore& store) {
+  for (const RankStore::Entry& entry : store.entries()) {
+    if (is_meeting(entry.returned)) store.entry(entry.name.data()).returned = Return::awaited;
+  }
+}
 
 Checked<void> Namesakes::announce(RankStore& store, const std::string& name,
                                   std::span<const std::byte> memory) {
@@ -148,19 +185,24 @@ Checked<bool> Namesakes::any_is_ahead(const RankStore& store, const std::string&
 
 Checked<void> Namesakes::await(RankStore& store, const std::string& name) {
   store.entry(name).returned = is_announced(store, name) ? Return::waits : Return::restored;
+  marks_left_ = 1;
+  has_looked_ = false;
+  const Return next = std::this_thread::get_id() == restorer_ ? next_meeting() : Return::awaited;
   for (const RankStore::Entry& entry : store.entries()) {
     if (entry.returned != Return::waits) continue;
     const auto ranks = store.write_table().and_then([&] { return store.reserve().all_ranks(); });
     ARRAYS_TRY(ranks);
     const auto is_still_away = [&](std::uint32_t rank) {
-      return given_up_ && namesake_of(rank, store, *given_up_) == Return::awaited;
+      const auto theirs = given_up_ ? namesake_of(rank, store, *given_up_) : std::nullopt;
+      return theirs && (*theirs == Return::awaited || is_meeting(*theirs));
     };
     if (std::ranges::none_of(*ranks, is_still_away)) given_up_.reset();
-    const Sight sight = given_up_ ? Sight::not_yet : await_others(store, *ranks, entry);
+    const Sight sight = given_up_ ? Sight::not_yet : await_others(store, *ranks, entry, next);
     if (sight == Sight::not_yet && !given_up_) given_up_ = entry;
     if (sight == Sight::other_name_first) continue;
-    store.entry(entry.name.data()).returned = given_up_ ? Return::gone_ahead : Return::gone_on;
-    if (!given_up_) continue;
+    const bool is_ahead = sight != Sight::all_are_back;
+    store.entry(entry.name.data()).returned = is_ahead ? Return::gone_ahead : Return::gone_on;
+    if (!is_ahead) continue;
     // Each writes before it reads. So a rank that comes just now either finds the mark, or is found here.
     ARRAYS_TRY(store.write_table());
     for (const std::uint32_t rank : *ranks) {

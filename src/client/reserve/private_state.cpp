@@ -168,6 +168,30 @@ bool PrivateState::empty() {
   return variables_.empty() && files_.empty();
 }
 
+int PrivateState::meet(Attachment& self, const std::function<int()>& call) {
+  if (!counts_meetings_ || self.link->inherited()) return call();
+  // A mark only spares others a wait, so a failure to make one is no failure of the call.
+  const auto change_table = [&](const std::function<void(RankStore&)>& change) {
+    const auto whole = Caller::Whole::to_the_end(*self.link);
+    auto reserve = Reserve::open(self);
+    auto store = reserve.and_then([&](Reserve& opened) {
+      return RankStore::open(opened, static_cast<std::uint32_t>(self.place->rank));
+    });
+    if (store) change(*store);
+    if (!store || !store->write_table()) counts_meetings_ = false;
+  };
+  Namesakes& namesakes = variables_.namesakes();
+  std::unique_lock lock{mutex_, std::try_to_lock};
+  // No timeout would end a store.
+  const bool marks = lock && self.timeout_ms == 0 && namesakes.marks_meetings();
+  if (marks) change_table([&](RankStore& store) { namesakes.begin_meeting(store); });
+  if (lock) lock.unlock();
+  const int code = call();
+  if (code == FDSM_OK) namesakes.count_meeting();
+  if (marks) lock.lock(), change_table(Namesakes::end_meeting);
+  return code;
+}
+
 int PrivateState::pass(std::optional<std::uint64_t> step) {
   const std::lock_guard lock{mutex_};
   if (step) variables_.note_step(*step);
@@ -279,6 +303,7 @@ void PrivateState::note_restore(Attachment& self, std::uint64_t step) {
 int PrivateState::put_all_back(Attachment& self, std::uint64_t step) {
   const std::lock_guard lock{mutex_};
   note_restore(self, step);
+  counts_meetings_ = past_.as_rank && past_.has_met_reserve && !self.place->loads_copy;
   const auto put_variables_back = [&](RankStore& store) { return variables_.put_all_back(store); };
   int code = variables_.empty() ? FDSM_OK : with_store(self, put_variables_back);
   if (code == FDSM_OK) code = put_files_back(self, files_);

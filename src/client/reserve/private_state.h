@@ -28,6 +28,8 @@ class PrivateState {
 
   [[nodiscard]] bool empty();
 
+  /// Runs a barrier, a reduction or a broadcast so that ranks which wait for this one's variables see it.
+  [[nodiscard]] int meet(Attachment& self, const std::function<int()>& call);
   /// At each step, also one with no checkpoint, and with none at the handle's end.
   [[nodiscard]] int pass(std::optional<std::uint64_t> step);
   /// Tells whether take() may have anything to do.
@@ -79,6 +81,7 @@ class PrivateState {
   const std::uint64_t fork_depth_;
   PrivateState* const older_;
 
+  std::atomic<bool> counts_meetings_{false};  ///< After a rank's restore of a block that has a reserve.
   std::mutex mutex_;
   Stage stage_ = Stage::registering;
   Past past_;

@@ -25,6 +25,8 @@ class RankStore {
     waits,       ///< It is back, and its rank waits for the others.
     gone_on,     ///< All are back.
     gone_ahead,  ///< Its rank has not waited for that.
+    meets_even,  ///< Awaited, while its rank is in a collective call of such a number since the restore.
+    meets_odd,
   };
   /// The stored form. One with no name is free room, which holds zeros.
   struct Entry {

@@ -40,6 +40,7 @@ class Variables {
                                                const std::string& name, const Given& given);
   [[nodiscard]] arrays::Checked<void> move(const std::string& name, const Given& given);
   [[nodiscard]] Edition& edition() { return edition_; }
+  [[nodiscard]] Namesakes& namesakes() { return namesakes_; }
   /// Ends a protection while the block must not be touched.
   void withdraw(const std::string& name);
   [[nodiscard]] arrays::Checked<void> end(RankStore& store, const std::string& name);
