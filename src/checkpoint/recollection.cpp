@@ -48,7 +48,7 @@ Answer marked_locks_in(const Body& table) {
 void Recollection::follow_pin() {
   if (std::exchange(pin_, context_.era.pin) == context_.era.pin) return;
   std::erase_if(shards_, [this](const auto& entry) {
-    if (is_latest(entry.first.second)) return false;
+    if (is_latest(entry.first.second) || entry.first.second >= pin_) return false;
     for (const auto& [page, read] : entry.second.reads)
       finished_.emplace_back(read.call, refusal(std::string{not_pinned}));
     return true;
@@ -58,9 +58,10 @@ void Recollection::follow_pin() {
 void Recollection::start(CallId call, const call::ReadPinned& read) {
   follow_pin();
   const bool of_locks = context_.layout.holds_program_locks(read.page);
+  // This node may have yet to hear of the pin. Only keepers that have will answer.
   const bool pinned =
-      read.pin == pin_ && pin_.checkpoint != 0 && (of_locks || context_.layout.in_block(read.page));
-  if (!pinned && !(of_locks && is_latest(read.pin)))
+      read.pin >= pin_ && read.pin.checkpoint != 0 && (of_locks || context_.layout.in_block(read.page));
+  if (!(is_latest(read.pin) ? of_locks : pinned))
     return finished_.push_back({call, refusal(std::string{not_pinned})});
   const Subject subject{context_.layout.shard_of(read.page), read.pin};
   const auto [entry, fresh] = shards_.try_emplace(subject);

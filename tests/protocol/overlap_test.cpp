@@ -195,5 +195,31 @@ TEST(Overlap, PinnedCheckpointOutlastsLaterOnesAndARestartOfAllItsKeepers) {
   EXPECT_EQ(word_of(read.bytes, 0), 1U);
 }
 
+// As a node that helps to copy a checkpoint, and has not itself read the job record.
+TEST(Overlap, PinnedReadThroughANodeThatHasYetToHearOfThePinWaitsForIt) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  ASSERT_TRUE(story.store(*story.ranks[0], 1));
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  const NodeId late = story.bystanders()[2];
+  story.lose([late](NodeId, NodeId to, const Batch&) { return to == late; });
+  Pin pin;
+  story.change_record([&pin](job::JobRecord& record) {
+    record = job::apply(record, job::PinCheckpoint{}).value();
+    pin = record.pinned;
+  });
+  const call::ReadPinned read{Story::word.page, pin};
+  const Pending<Answer> early = story.begin(story.attach(late).call(read));
+  EXPECT_EQ(story.outcome(early, 100ms), std::nullopt);
+  story.lose_nothing();
+  ASSERT_EQ(story.outcome(early), Outcome::ok);
+  EXPECT_EQ(word_of(early->value().bytes, 0), 1U);
+
+  story.submit(job::Unpin{pin});
+  story.wait(Story::lease);
+  EXPECT_EQ(story.outcome(story.attach(late).call(call::ReadPinned{JobStory::other_word.page, pin})),
+            Outcome::invalid);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
