@@ -126,7 +126,7 @@ void Machine::take_turn() {
   world_.require(++idle_turns_ < most_idle_turns, "liveness: node {} spins", raw(id()));
   world_.require(!engine_->superseded_by(), "contract: node {} thinks that it is superseded", raw(id()));
   if (const auto missed = engine_->missed_time()) {
-    world_.require(*missed <= time_lost_ + time_lost_ / 16,
+    world_.require(may_misjudge_clock || *missed <= time_lost_ + time_lost_ / 16,
                    "contract: node {} thinks that its clock stood still", raw(id()));
     crash();
     return start();

@@ -70,6 +70,7 @@ class Machine final : private Network, private Programs {
 
   /// Only processes died, not the kernel. So senders hear that it is down, and its next start sees their end.
   bool refuses_connections = false;
+  bool may_misjudge_clock = false;  ///< Its node may take a peer's leap for a standstill, and start again.
   std::optional<std::vector<Host>> hosts_at_start;  ///< In place of the cluster's list.
   /// The reason for the last fence that only a failure of this host could justify.
   std::optional<std::string> undeserved_fence;

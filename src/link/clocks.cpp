@@ -16,8 +16,10 @@ Duration Clocks::shortfall(const Batch& batch, Time now) const {
 
 bool Clocks::disputes(const Batch& batch, const Context& context, Time clock_ran_until) {
   const Duration missed = shortfall(batch, context.now);
+  // After a long silence the allowance for drift leaves only a part of a leap, which is no short standstill.
   const Duration standstill = context.timing.standstill;
-  if (missed <= standstill || missed - (batch.gaps - peers_gaps_) > standstill) return false;
+  const Duration least = missed > standstill ? standstill : context.timing.hold;
+  if (missed <= least || missed - (batch.gaps - peers_gaps_) > least) return false;
   disputed_since_ = std::min(disputed_since_, context.now);
   if (clock_ran_until < disputed_since_) return context.now < disputed_since_ + context.timing.lease;
   // The comparison begins anew, with a reading from after the leap.

@@ -148,7 +148,8 @@ void Links::receive(Batch batch) {
     return ping(link.node);
   }
   if (batch.to.incarnation == context_.self.incarnation && batch.echo <= context_.now) {
-    if (link.clocks.disputes(batch, context_, clock_ran_until_)) {
+    // Before its first lease a node has no witness, and needs none.
+    if (link.clocks.disputes(batch, context_, has_had_lease_ ? clock_ran_until_ : context_.now)) {
       if (const Link* witness = live_witness()) ping(witness->node);
       return keep_in_touch(link.node);
     }

@@ -291,6 +291,7 @@ class Links {
   bool any_outlived_ = false;
   bool peer_restarted_ = false;
   bool disowned_ = false;
+  bool has_had_lease_ = false;
   Time last_turn_;
   Duration gaps_{};
   Time consulted_at_{};

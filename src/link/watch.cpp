@@ -43,6 +43,7 @@ void Links::connection_lost(NodeId node) {
 }
 
 bool Links::obtain_witness(NodeId keeper) {
+  has_had_lease_ = true;
   if (context_.same_machine(keeper) || is_witness(link(keeper))) return true;
   if (cluster_clock_.leap() != Duration{}) return false;
   if (std::exchange(witness_asked_at_, context_.now) == context_.now) return false;

@@ -101,6 +101,41 @@ TEST(StoppedClock, OneThatLeapsAheadEndsNoOtherHostsPrograms) {
   }
 }
 
+// The longer two hosts have not talked, the more of a leap could be drift, and the rest looks like a short
+// standstill.
+TEST(StoppedClock, NorThoseOfAHostThatHearsOfTheLeapMuchLater) {
+  for (const Duration silence : {10s, 15s, 20s, 30s, 40s}) {
+    SCOPED_TRACE(fmt::format("after {} s", silence / 1s));
+    Story story{8};
+    const std::vector<NodeId> hosts = story.bystanders();
+    Process& writer = story.map(hosts[0]);
+    ASSERT_TRUE(story.store(writer, ice));
+    ASSERT_EQ(story.read(hosts[1]), ice);
+    story.wait(silence);
+    story.host(hosts[1]).pause();
+    story.host(hosts[1]).lose_time(-Story::lease * 2 / 3);
+    story.host(hosts[1]).resume();
+    story.wait(Story::lease);
+    ASSERT_TRUE(story.store(writer, water));
+    EXPECT_EQ(story.read(hosts[1]), water);
+    EXPECT_TRUE(writer.alive());
+  }
+}
+
+TEST(StoppedClock, NorDoesItRestartKeepersThatHaveNeverHadALease) {
+  Story story{8};
+  Machine& leaper = story.host(story.bystanders()[0]);
+  ASSERT_TRUE(story.store(story.map(leaper.id()), ice));
+  std::vector<Process*> idlers;
+  for (const NodeId keeper : story.keepers()) idlers.push_back(&story.attach(keeper));
+  story.wait(Story::lease);
+  leaper.pause();
+  leaper.lose_time(-1h);
+  leaper.resume();
+  story.wait(4 * Story::lease);
+  for (const Process* idler : idlers) EXPECT_TRUE(idler->alive());
+}
+
 TEST(StoppedClock, NorDoesOneThatLeapsALittleAgainAndAgain) {
   Story story{8};
   Process& reader = story.map(story.bystanders()[0]);
@@ -113,6 +148,26 @@ TEST(StoppedClock, NorDoesOneThatLeapsALittleAgainAndAgain) {
     leaper.resume();
   }
   EXPECT_TRUE(reader.alive());
+}
+
+// No lease is renewed between the two, so they count as two standstills would.
+TEST(StoppedClock, NorDoTwoSmallLeapsInQuickSuccession) {
+  Story story{8};
+  std::vector<Process*> readers;
+  for (Machine& machine : story.cluster().machines()) {
+    machine.may_misjudge_clock = true;
+    ASSERT_EQ(story.load(*readers.emplace_back(&story.map(machine.id()))), 0U);
+  }
+  Machine& leaper = story.host(story.keepers()[1]);
+  story.wait(Story::lease);
+  for (int count = 0; count < 2; ++count) {
+    leaper.pause();
+    leaper.lose_time(-Story::lease * 12 / 25);
+    leaper.resume();
+    story.wait(Story::lease / 4);
+  }
+  story.wait(Story::lease);
+  KNOWN_ISSUE("quick-small-leaps-add-up", std::ranges::all_of(readers, &Process::alive));
 }
 
 TEST(StoppedClock, KeepersThatWerePausedMeanwhileStillShowIt) {

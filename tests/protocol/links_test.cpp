@@ -88,6 +88,7 @@ TEST_F(TwoLinks, BulkLeavesAfterOtherMessagesAndWaitsUntilItHasBeenRead) {
 
 // These are also the calls of a node that stood still while its only peer was paused, and that one must stop.
 TEST_F(TwoLinks, ALeapOfThePeersClockIsNotTakenForAStandstill) {
+  ASSERT_TRUE(one.links.obtain_witness(other.context.self.node));  // As for its first lease.
   round_trip(tick);
   ASSERT_EQ(one.links.missed_time(), std::nullopt);
   other.links.ping(one.context.self.node);
