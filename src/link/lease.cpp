@@ -4,7 +4,7 @@ namespace fdsm {
 
 void Lease::meet(Incarnation incarnation) {
   if (promise_.incarnation != Incarnation{}) wait_out();
-  echo_ = answered_ = Time{};
+  echo_ = answered_ = leased_from_ = Time{};
   waiting_since_ = unechoed_since_ = never;
   deaf_ = stands_aside_ = false;
   promise_ = {.incarnation = incarnation};
@@ -43,15 +43,18 @@ void Lease::take_heartbeat(const Batch& batch, Leeway leeway) {
     renewed_at_ = std::max(sent_by, renewed_at_);
   } else if (newest && batch.unanswered && batch.to.incarnation == context_.self.incarnation) {
     // Its lease is no newer than what it last heard. A first contact gets one lease to complete.
-    renewed_at_ = std::min(renewed_at_, std::max(batch.echo, met_at_));
+    const Time newest_lease = batch.stands_aside ? batch.leased_from : batch.echo;
+    renewed_at_ = std::min(renewed_at_, std::max({newest_lease, met_at_, forgiven_to_}));
   }
 }
 
 bool Lease::take_answer(const Batch& batch, Leeway leeway) {
   if (batch.session > promise_.session) promise_ = {promise_.incarnation, batch.session, Time{}};
   const bool renews = batch.session != 0 && batch.echo >= forgone_before_;
-  if (renews && batch.session == promise_.session && batch.echo != Time{})
+  if (renews && batch.session == promise_.session && batch.echo != Time{}) {
     promise_.until = std::max(promise_.until, batch.echo + context_.timing.lease);
+    leased_from_ = std::max(leased_from_, batch.sent_at - batch.held);
+  }
   if (batch.echo <= answered_) return true;
   answered_ = batch.echo;
   if (waiting_since_ < context_.now - context_.timing.lease - leeway.grace) mended_at_ = context_.now;
@@ -63,6 +66,7 @@ void Lease::stamp(Batch& batch, Leeway leeway) {
   const Time now = context_.now;
   batch.unanswered = batch.stands_aside || overdue(waiting_since_, leeway);
   if (batch.unanswered) forgone_before_ = now;
+  if (batch.stands_aside) batch.leased_from = leased_from_;
   batch.sent_at = sent_at_ = now;
   batch.echo = echo_;
   batch.held = now - heard_at_;
@@ -73,7 +77,7 @@ void Lease::stamp(Batch& batch, Leeway leeway) {
 
 void Lease::forgive(Duration gap) {
   // Longer leases are always safe.
-  if (renewed_at_ + context_.timing.given_lease > context_.now - gap) renewed_at_ += gap;
+  if (renewed_at_ + context_.timing.given_lease > context_.now - gap) forgiven_to_ = renewed_at_ += gap;
   if (waiting_since_ != never) waiting_since_ += gap;
   if (unechoed_since_ != never) unechoed_since_ += gap;
 }

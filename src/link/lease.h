@@ -84,10 +84,12 @@ class Lease {
   bool stands_aside_ = false;
 
   Promise promise_;
+  Time leased_from_{};     ///< When the peer had the newest batch that it has renewed, by its clock.
   Time forgone_before_{};  ///< Older echoes renew nothing.
 
   std::uint64_t session_ = 1;
   Time renewed_at_{};
+  Time forgiven_to_{};  ///< The gap may have been a leap, so readings from before it shorten no lease.
   Time closed_end_{};
 };
 

@@ -196,7 +196,7 @@ TEST_F(TwoLinks, BatchOfParcelsIsNoLargerThanOneOfSinglePages) {
 TEST_F(TwoLinks, NoOrderOfLateLostAndRepeatedBatchesEndsALeaseAtItsGiverFirst) {
   std::mt19937_64 random{1};
   int leased = 0;
-  for (int run = 0; run < 3000; ++run) {
+  for (int run = 0; run < 6000; ++run) {
     const std::array contexts{&one.context, &other.context};
     std::array leases{Lease{one.context}, Lease{other.context}};
     std::array<std::vector<Batch>, 2> sent;
@@ -213,7 +213,8 @@ TEST_F(TwoLinks, NoOrderOfLateLostAndRepeatedBatchesEndsALeaseAtItsGiverFirst) {
         sent[side].push_back({.from = contexts[side]->self,
                               .to = contexts[1 - side]->self,
                               .searching = random() % 3 == 0,
-                              .wants_answer = true});
+                              .wants_answer = true,
+                              .stands_aside = run >= 3000 && random() % 4 == 0});
         leases[side].stamp(sent[side].back(), leeway);
       }
       const Time until = leases[side].promise().until;
@@ -223,6 +224,65 @@ TEST_F(TwoLinks, NoOrderOfLateLostAndRepeatedBatchesEndsALeaseAtItsGiverFirst) {
     }
   }
   EXPECT_GT(leased, 10'000);
+}
+
+/// `one` has just renewed the lease of `other`.
+class OneLease : public TwoLinks {
+ protected:
+  OneLease() {
+    keeper.meet(other.context.self.incarnation);
+    tenant.meet(one.context.self.incarnation);
+    wait(tick);
+    to_keeper({.wants_answer = true});
+    to_tenant();
+  }
+
+  void wait(Duration time) { one.context.now += time, other.context.now += time; }
+  void to_keeper(Batch batch) {
+    batch.to = one.context.self;
+    tenant.stamp(batch, {});
+    keeper.take_heartbeat(batch, {});
+    static_cast<void>(keeper.take_answer(batch, {}));
+  }
+  void to_tenant() {
+    Batch batch{.to = other.context.self};
+    keeper.stamp(batch, {});
+    tenant.take_heartbeat(batch, {});
+    static_cast<void>(tenant.take_answer(batch, {}));
+  }
+  [[nodiscard]] Duration left_at_tenant() const { return tenant.promise().until - other.context.now; }
+  [[nodiscard]] Duration left_at_keeper() const { return keeper.renewed_at() + lease - one.context.now; }
+
+  const Duration lease = one.context.timing.lease;
+  Lease keeper{one.context};
+  Lease tenant{other.context};
+};
+
+TEST_F(OneLease, ThatOfAHostWhichStandsAsideIsNotProlongedByBatchesThatRenewedNothing) {
+  wait(lease / 2);
+  to_tenant();
+  wait(tick);
+  to_keeper({});
+  to_keeper({.stands_aside = true});
+  wait(tick);
+  to_keeper({.stands_aside = true});
+  ASSERT_GT(left_at_tenant(), Duration{});
+  EXPECT_EQ(left_at_keeper(), left_at_tenant());
+}
+
+TEST_F(OneLease, ALeapOfTheKeepersClockDoesNotEndThatOfATenantWhichCannotHear) {
+  wait(tick);
+  to_keeper({.wants_answer = true});
+  wait(lease / 2);
+  one.context.now += 1h;
+  keeper.forgive(1h);
+  for (const bool aside : {false, true}) {
+    wait(tick);
+    to_keeper({.searching = true, .stands_aside = aside});
+    ASSERT_TRUE(keeper.deaf());
+    ASSERT_GT(left_at_tenant(), Duration{});
+    EXPECT_GE(left_at_keeper(), left_at_tenant()) << aside;
+  }
 }
 
 TEST_F(TwoLinks, DeadReceiverDoesNotKeepTheWindow) {

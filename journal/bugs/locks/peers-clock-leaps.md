@@ -13,5 +13,6 @@
   But a host that it does not hear has run on, may have ended its lease, and its programs may have loaded old bytes. `TwoLinks.ALeapOfThePeersClock*` is both histories at once, call for call,
   and `StoppedClock.KeepersThatWerePausedMeanwhile*` shows that the node must then stop.
 - **Repeated small leaps** ended programs too, because short standstills were added up for as long as they came within two leases of each other. Each now counts only against leases that were last renewed before it.
-  `StoppedClock.NorDoesOneThatLeapsALittle*` shows it, with the planted bug `short-stops-add-up`. A tester showed that two leaps with no heartbeat between them still add up, as two standstills must.
+  `StoppedClock.NorDoesOneThatLeapsALittle*` shows it, with the planted bug `short-stops-add-up`. A tester showed that two leaps with no heartbeat between them still add up, as two standstills must. That is open as `quick-small-leaps-add-up`.
+  Not built: counting shorter gaps too, so that a witness is asked. With no third machine, a single small leap would then cost a lease, where it now costs nothing.
 - **Cost:** One to seven bytes a batch, in wire protocol 7. A frozen host that hears only keepers which were paused meanwhile gets no lease from them, but ends its programs a lease later.

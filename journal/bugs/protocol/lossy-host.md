@@ -24,5 +24,12 @@ With the test's script, at 50, 60 and 70%, the longest wait fell from between 3.
 **Cost.** That host's own programs wait until it is mended, where they used to crawl, and it is replaced as a keeper. While a peer is late, a node sends about 120
 datagrams in each lease. If all hosts begin to lose many packets at once, some may stand aside until they hear that they are not alone.
 
-**Still open:** `lossy-host-renewed-late`. The host needs 0.8 s to learn of its loss. If it is renewed late in that time, and then hears too little to finish its saves, others wait a lease from there.
-With a lease of 1.5 s, 5 of 200 simulated runs had a wait of 2.0 to 2.2 s. Nothing was built for it.
+## Late renewals
+
+The host needs 0.8 s to learn of its loss. If it then hears too little to finish its saves, others wait for its lease. With a lease of 1.5 s, 30 of 1,200 simulated runs had a wait of over 2 s.
+
+**Partly fixed.** Keepers counted that lease from the last batch that the host had heard, although most such batches had renewed nothing. A host that stands aside now says which one did (`Batch::leased_from`, a
+new field in wire protocol 7). `OneLease.ThatOfAHost*` shows it, and `TwoLinks.NoOrderOf*` now has such hosts too. The cost is that the host has less time in which to hear that its last saves have arrived.
+
+**Still open:** `lossy-host-renewed-late`, in about 30 of 4,800 runs, with waits of up to 2.4 s. In the five that were traced, two other keepers had really renewed it in those 0.8 s. Its locks may rest on that lease,
+so it is waited out. `PacketLoss.HostThatLosesMost*` has 20 runs, so about one in eight changes of the simulator's random numbers will fail it.
