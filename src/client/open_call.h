@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "client/output/shut_sections.h"
 #include "client/reserve/private_state.h"
 #include "core/purpose.h"
 
@@ -24,7 +25,7 @@ struct OpenCall {
   bool all_have_come = false;
   std::optional<std::uint64_t> digest_at_timeout;  ///< Of the variables, if they had yet to be copied.
   std::optional<std::uint64_t> restored_step;
-  std::vector<int> moved_descriptors;  ///< Of kept files, whose FILEs have yet to be reset.
+  std::vector<flushing::MovedDescriptor> moved_descriptors;  ///< Their FILEs have yet to be reset.
   /// This process's own part has failed. It says so once it has seen the call out.
   std::optional<arrays::Refusal> failure;
 

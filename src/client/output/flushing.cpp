@@ -191,7 +191,8 @@ Result<> return_to_end(KeptPath& file) {
   if (writers->empty()) return {};
   ShutSections* const shut = ShutSections::current();
   for (const int descriptor : *writers) {
-    shut != nullptr ? shut->moved_descriptors.push_back(descriptor) : reset_c_files(descriptor);
+    const MovedDescriptor moved{descriptor, !file.check()};
+    shut != nullptr ? shut->moved_descriptors.push_back(moved) : reset_c_files(moved);
     ::lseek(descriptor, 0, SEEK_END);
   }
   for (const Runtime runtime : runtimes_of(fortran)) FDSM_TRY(reset_fortran_units(runtime, file));

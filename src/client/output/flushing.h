@@ -8,6 +8,7 @@
 #include <functional>
 #include <vector>
 
+#include "client/output/shut_sections.h"
 #include "system/result.h"
 
 namespace fdsm {
@@ -77,7 +78,7 @@ class Runtime {
 
 // For return_to_end(). The first comes before the descriptor is moved, unless sections are shut, and the
 // second after.
-void reset_c_files(int descriptor);
+void reset_c_files(MovedDescriptor moved);
 [[nodiscard]] Result<> reset_fortran_units(Runtime runtime, KeptPath& file);
 
 [[nodiscard]] Result<std::vector<int>> open_descriptors();

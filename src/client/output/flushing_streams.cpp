@@ -137,12 +137,15 @@ Result<> flush_c_files() {
   }
 }
 
-void reset_c_files(int descriptor) {
+void reset_c_files(MovedDescriptor moved) {
   _IO_list_lock();
   for (FILE* file = _IO_iter_begin(); file != nullptr; file = _IO_iter_next(file)) {
-    if (::fileno_unlocked(file) != descriptor) continue;
-    std::ignore = std::fflush(file);  // It forgets its offset.
-    std::clearerr(file);
+    if (::fileno_unlocked(file) != moved.descriptor) continue;
+    ::flockfile(file);
+    // Not by clearerr, which would note the failure again.
+    file->_flags &= ~(_IO_EOF_SEEN | (moved.had_failed ? _IO_ERR_SEEN : 0));
+    std::ignore = ::fflush_unlocked(file);  // It forgets its offset.
+    ::funlockfile(file);
   }
   _IO_list_unlock();
 }

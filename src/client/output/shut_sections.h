@@ -10,6 +10,12 @@
 
 namespace fdsm::flushing {
 
+/// Of a kept file that has been put back.
+struct MovedDescriptor {
+  int descriptor = -1;
+  bool had_failed = false;  ///< Otherwise a stream's error is of a later write.
+};
+
 /// For the length of a call of fdsm_lock. It does not end while its thread's streams are borrowed.
 class LockWaiter {
  public:
@@ -40,7 +46,7 @@ class ShutSections {
   [[nodiscard]] bool borrow(const FILE& file);
 
   /// The descriptors that reset_c_files() must be given once sections may begin.
-  std::vector<int> moved_descriptors;
+  std::vector<MovedDescriptor> moved_descriptors;
 
  private:
   [[nodiscard]] bool borrow_from(const std::function<bool(const LockWaiter&)>& is_holder);
