@@ -193,6 +193,16 @@ class Buffers(ModelTest):
                     log.write(frame[-1:]), block.checkpoint(1)
             """))
 
+    def test_rows_that_a_function_appends_are_flushed_though_it_was_given_after_a_checkpoint(self):
+        self.job(python("""
+            import tables
+            step = block.restore(); file = tables.open_file("out", "a")
+            if step == 0:
+                row = file.create_table("/", "steps", {"x": tables.Int64Col()}).row
+                block.checkpoint(1), block.before_checkpoint(row.append), block.checkpoint(2), die_once()
+            assert file.root.steps.nrows == 1
+            """))
+
     def test_rows_that_pytables_holds_are_flushed(self):
         self.job(python("""
             import tables

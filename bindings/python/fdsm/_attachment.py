@@ -5,7 +5,6 @@ from __future__ import annotations
 import ctypes
 import gc
 import os
-import sys
 from collections.abc import Callable
 from ctypes import c_void_p
 from dataclasses import dataclass
@@ -22,7 +21,7 @@ from ._interrupts import call_interruptibly
 from ._kept_files import KeptFiles
 from ._library import c
 from ._protected import Protected
-from ._tables import flush_tables
+from ._tables import TableFlush
 
 
 class Attachment:
@@ -36,7 +35,7 @@ class Attachment:
         self.protected = Protected()
         self.kept_files = KeptFiles()
         self.flush_kept_files = self.callbacks.for_c(self.kept_files.flush, is_own=True)
-        self._flushes_tables = False
+        self.table_flush = TableFlush()
 
     def __del__(self, getpid: Callable[[], int] = os.getpid, library: ctypes.CDLL = c) -> None:
         # The defaults outlive this module at exit. A forked child does not own its parent's attachment.
@@ -54,9 +53,7 @@ class Attachment:
         check(call_interruptibly(function, self.handle, arguments))
 
     def checkpoint(self, function: Callable[..., int], step: int) -> None:
-        if not self._flushes_tables and "tables.file" in sys.modules:
-            self.callbacks.add(flush_tables, is_own=True)
-            self._flushes_tables = True
+        self.table_flush.join(self.callbacks)
         with raising_theirs():
             self.call(function, step)
 

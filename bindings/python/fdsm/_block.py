@@ -347,6 +347,7 @@ class Block:
             raise Invalid(f"before_checkpoint takes a function, not {type(function).__name__}")
         self._open.callbacks.add(function, is_own=False)
         self._open.protected.check_after(self._open.callbacks)
+        self._open.table_flush.give_way()
 
     def protect(self, name: str, data: NDArray[Any] | bytearray | memoryview) -> None:
         """Makes a private array, or any writable buffer, a part of this rank's checkpoints.

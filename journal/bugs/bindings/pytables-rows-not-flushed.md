@@ -12,4 +12,6 @@
 
 **Cost.** While such a file is open for writing, each checkpoint searches the collector's objects for rows.
 
-**Built, and taken out.** The same for `row.update()`, which stays open as `pytables-updates-lost`. A loop that was left by `break` looks like one that is under way, and its old updates were written over later ones. Marking the columns as changed also spoilt indexes that were in use.
+**Found since,** by an independent tester. A function that was given after the first checkpoint ran after this flush, and its rows were lost. The flush now moves behind each new function (`test_rows_that_a_function_appends_*`).
+
+**Built, and taken out.** The same for `row.update()`, which stays open as `pytables-updates-lost`. A loop that was left by `break` looks like one that is under way, and its old updates were written over later ones. Marking the columns as changed also spoilt indexes that were in use. A refusal would meet the same loop that was left, and would end a run with no fault that 0.3.0 finishes.
