@@ -264,21 +264,25 @@ class Cuts(ModelTest):
 
     def test_no_saved_step_is_overwritten_if_a_failed_job_goes_on_outside_one_or_the_reverse(self):
         model = python("""
+            block.keep_file("log"); step = block.restore() or (append("log", "1"), block.checkpoint(1))
+            append("log", "2"), os.rename("log", "part"), die_once(), append("log", "3"), block.checkpoint(3)
+            """)
+        with cluster(self.folder / "c", 5):
+            alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}", *model
+            self.job(model, "--max-restarts", 0, status=137), run(*alone, cwd=self.folder)
+            self.assertEqual(self.text("part"), "12")
+            self.job(model, "--resume"), self.remove("died"), attempt(*alone, cwd=self.folder)
+            self.assertIn("has been rotated", self.job(model, "--resume", status=1))
+        self.assertEqual(self.text("part"), "32")
+
+    def test_a_log_that_a_program_has_put_away_stays_there_if_its_job_then_fails(self):
+        model = python("""
             block.keep_file("log"); step = block.restore() + 1
-            append("log", str(step)), block.checkpoint(step), append("log", "."), block.close()
+            append("log", str(step)), block.checkpoint(step), append("log", ".")
             os.rename("log", f"part{step}")
             """)
-        fails = "sh", "-c", '"$@"; false', "sh", *model
-        killed = *model[:-1], model[-1].replace("block.close()", "os.rename('log', 'last'), die_once()")
-        with cluster(self.folder / "c", 5):
-            alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}"
-            run(*alone, *model, cwd=self.folder)
-            self.job(fails, "--resume", status=1)
-            self.assertIn("part2 is moved back", run(*alone, *model, cwd=self.folder))
-            self.job(model, "--resume")
-            attempt(*alone, *killed, cwd=self.folder)
-            self.assertIn("has been rotated", self.job(model, "--resume", status=1))
-        self.assertEqual([self.text(name) for name in ("part3", "last")], ["23.", "5."])
+        self.job(("sh", "-c", '"$@"; false', "sh", *model), status=1), self.job(model, "--resume")
+        self.assertEqual((self.text("part1"), self.text("part2")), ("1.", "2."))
 
     def test_a_failed_jobs_folder_is_copied_while_its_rotated_log_is_empty(self):
         code = python("""

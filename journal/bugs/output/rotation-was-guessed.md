@@ -10,6 +10,7 @@
 | A renaming after the last checkpoint, and an end by `exec` or in a child | Right | Refused | Right, unless the new log has text too |
 | A rotation just after a checkpoint, and a kill before any output | Right | Two periods in one file | Right |
 | A log that was empty at the checkpoint, renamed after the step and compressed | Right | Refused | Right |
+| A program puts its log away and exits with 0, and its job then fails | Right | Two periods in one file | Right |
 | A rotation by way of a temporary name | A saved step may be overwritten | Refused | Right |
 | A failed job goes on outside a job | A saved step is overwritten | The same | Right |
 | The reverse | The same | The same | Refused until the file is back |
@@ -18,9 +19,9 @@
 - **Cause:** Backups were known by their names, or by the order of renamings. Every rotation was taken to belong to a step that would be repeated. The job record was believed about runs that it does not describe.
 - **Fix:** A renaming is noted only if its file is the kept one, or one that a noted renaming has put there, by inode and time of birth. A restore finds all parts, and checks the first against the checkpoint, before it changes any. Where a rotation may or may not be repeated, it stays, and the program's own next `rename` decides: the saved text is then put back at the log's start.
 - **Other options:** Undoing the whole fix lets a repeated rotation overwrite saved steps, as it does on 0.3.0 in six of the testers' twelve scripts.
-- **What cannot be fixed:** These pairs make the same calls up to the restore. Both halves of the first and second were run.
+- **What cannot be fixed:** These pairs make the same calls up to the restore. Both halves of each of the first two were run.
   - A rotation just after a checkpoint, and one at the next step's start. With later output, both are taken back, which joins the first's periods (`rotation-joins-periods`). With none, both stay. The second then gets an empty part if it counts its parts, and drops a backup early if it shifts them, as on 0.3.0.
-  - An empty log's lost part that is named after its step, and one that is numbered by what is there. Both go on, and the second has steps twice (`rotated-log-repeats-steps`).
+  - An empty log's lost part that is named after its step, and one whose name differs each time. Both go on, and the second has steps twice (`rotated-log-repeats-steps`).
   - A backup that was removed, and one that was compressed. If a later part has its name, it counts as removed. Otherwise the restore is refused.
   - [A good end with no `exit`](lone-worker-rotation-refused.md), and a failure.
 - **Test:** `output.cuts`, from `test_so_is_that_of_a_log_which_the_next_*` to `test_an_empty_logs_*`.

@@ -172,7 +172,12 @@ Result<KeptFile::Rotation> KeptFile::settle_rotations(AppendedFile& file, const 
   using Fate = RotatedFiles::Part::Fate;
   const bool repeats = past == Past::failed || past == Past::stopped || file_id_ != 0;
   if (past == Past::ended && !repeats) return Rotation::none;
-  const auto files = MoveList{path_.native()}.since(mark).and_then(
+  const MoveList list{path_.native()};
+  // A job may have failed after its program.
+  const bool may_have_ended = repeats
+                                  ? in_doubt && file_id_ == 0 && list.last().sequel == Move::Sequel::good_exit
+                                  : past == Past::detached;
+  const auto files = list.since(mark).and_then(
       [&](const auto& moves) { return RotatedFiles::find(file, path_, end, moves); });
   FDSM_TRY(files);
   if (!files->parts().empty() && !files->is_back()) {
@@ -180,7 +185,7 @@ Result<KeptFile::Rotation> KeptFile::settle_rotations(AppendedFile& file, const 
     // The repeated steps drop as many files again.
     if (first.fate == Fate::dropped && !files->is_any_lost()) return Rotation::left;
     // It may have been made at the end of a period, or of the program, and then does not come again.
-    if (file.end().length == 0 && (!files->has_unsaved_text() || (past == Past::detached && !repeats))) {
+    if (file.end().length == 0 && (!files->has_unsaved_text() || may_have_ended)) {
       return AppendedFile::open(first.fate == Fate::found ? first.path : "", O_RDONLY)
           .and_then([&](const AppendedFile& rotated) {
             return kept_->standing_rotation.record(origin, first.rotation, rotated, end.length);
