@@ -10,5 +10,5 @@
   It missed sockets and semaphores, and refused a working section beside a thread that idled on a pipe.
   The 24 leases were eight at first, with which the simulator's tests of sections pass too. A section that is let in becomes a part of the checkpoint, so
   the longer wait keeps more of them out while another rank is only slow.
-- **Test:** `Gathering.ASectionOfTheCallersOwnProcessIsLetIn*`, `Gathering.ASectionThatWorksIsWaitedFor*`. `private_state.sections` is expected to fail.
+- **Test:** `Gathering.ASectionOfTheCallersOwnProcessIsLetIn*`, `Gathering.ASectionThatWorksIsWaitedFor*`. `section-awaits-checkpoint` is expected to fail.
 - **Cost:** A section that would have woken later than that refuses a checkpoint.

@@ -2,7 +2,7 @@
 
 Status: not fixed. [The guarantees](../../../docs/guarantees.md#known-limits) state it as a limit, and no test is expected to fail for it.
 
-**Found by** a review of [what could wrap](../../runs/soak.md#what-could-wrap). **Still open** (`checkpoints-run-out`); no fix has been tried.
+**Found by** a review of [what could wrap](../../runs/soak.md#what-could-wrap). No fix has been tried.
 
 **How it shows.** `fdsm_checkpoint` is `FDSM_INVALID`. The last checkpoint can still be restored, dumped, and loaded into a new cluster.
 

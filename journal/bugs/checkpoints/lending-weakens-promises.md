@@ -15,7 +15,6 @@ wherever that has gone since, and keep it unmarked there until the next checkpoi
 Once a later store to such a page has been lent and lost, only two answers are left: to refuse the page, or to give bytes older than a rank has read.
 
 **Test.** `test_stores_that_were_confirmed_or_read*` of `job.unfinished`. `faults.ocean.unlent` runs the ocean under faults with the default.
-`lending-hides-synced-store` is expected to fail, for what the option gives up.
 
 **Cost.** By the earlier figures for 16 ranks, the ocean makes 10,600 steps an hour instead of 14,900 with a checkpoint each step, and 17,900 instead of 60,400 with none.
 Checkpoints overlap only with `--lending`.

@@ -16,4 +16,4 @@ Status: fixed. The part that was open went with [one-family-one-node.md](../../o
 - **Cost:** A process that goes on storing, against the manual, needs a timeout in which a whole checkpoint fits. Until then it gets `FDSM_UNKNOWN`.
 - **Two bugs that this caused:** Stores through a mapping on another node that had been detached since went uncounted, so the end of a mapping counts as a change
   (`test_it_has_a_store_of_a_mapping*`). And a repeat that depends on the record was held to the first call's view of it, and refused for that call's own commit (`GivenUp.ARepeatThatDepends*`).
-- **Still open:** `repeat-without-mappings-socket`. That node cannot see the process's stores, so it takes every repeat for one that follows a store. The old answer could lack one.
+- **Open at first:** A node other than the mapping's could not see the process's stores, so it took every repeat for one that follows a store.

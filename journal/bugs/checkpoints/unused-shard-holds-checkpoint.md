@@ -2,7 +2,7 @@
 
 Status: open, as `checkpoint-waits-for-unused-shard`: see [waits-with-a-healthy-majority.md](../../waits-with-a-healthy-majority.md).
 
-**Found by** a review of the documents against the promises. **Still open** (`unused-shard-holds-checkpoint`), and no fix keeps the other promises.
+**Found by** a review of the documents against the promises. **Still open** (`checkpoint-waits-for-unused-shard`), and no fix keeps the other promises.
 
 **How it shows.** While processes outside a job may write, three keepers of any one shard are away, and a checkpoint waits until one is back.
 
