@@ -89,6 +89,14 @@ class KnownIssues(ModelTest):
         with known_issue("lone-worker-rotation-refused"):
             self.assertEqual(status, 0, output)
 
+    def test_a_heading_for_a_file_that_does_not_exist_comes_again_with_its_step(self):
+        self.job(python("""
+            block.keep_file("log"), block.restore()
+            append("log", "1" if os.path.exists("log") else "heading,1"), die_once()
+            """))
+        with known_issue("kept-file-left-empty"):
+            self.assertEqual(self.text(), "heading,1")
+
     def test_a_heading_that_only_a_function_flushes_comes_once(self):
         self.job(python("""
             rows = ["heading,"]

@@ -40,6 +40,7 @@ SHIM = r"""
     int fsync(int file) { return dprintf(2, "synced a name\n"), syscall(SYS_fsync, file); }
     int fdatasync(int file) {
       if (name_of(file)) dprintf(2, "synced %s\n", name_of(file));
+      if (is_output(file) && getenv("STAYS_IN_SYNC")) dprintf(atoi(getenv("STAYS_IN_SYNC")), "."), pause();
       if (is_output(file) && getenv("DIES_IN_SYNC")) raise(SIGKILL);
       return is_output(file) && getenv("BAD_DISK") ? syscall(SYS_fdatasync, -1) : 0;
     }"""
@@ -412,6 +413,20 @@ class TornWrites(ModelTest):
         with cluster(self.folder / "c", 5):
             alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}", "HDF5_USE_FILE_LOCKING=FALSE"
             run(*alone, *model, cwd=self.folder)
+
+    def test_a_worker_that_is_forked_while_a_thread_closes_a_file_writes_its_own(self):
+        self.model("""
+            import ctypes.util, signal, threading
+            netcdf = ctypes.CDLL(ctypes.util.find_library("netcdf")); block.restore()
+            def write(name):
+                file = ctypes.c_int()
+                return netcdf.nc_create(name, 0, ctypes.byref(file)) or netcdf.nc_close(file)
+            in_sync, tells = os.pipe(); os.environ["STAYS_IN_SYNC"] = str(tells)
+            threading.Thread(target=write, args=[b"out/x"]).start(), os.read(in_sync, 1)
+            if os.fork() == 0:
+                signal.alarm(60), os._exit(write(b"own"))
+            os._exit(os.wait()[1] != 0)
+            """)
 
     def test_a_flush_syncs_no_folder(self):
         output = self.model("""

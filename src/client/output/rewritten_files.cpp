@@ -131,6 +131,16 @@ struct Slot {
 };
 constinit std::atomic<Slot*> newest{nullptr};
 
+/// One that another thread was using stays locked in the child, and may be half changed.
+void give_up_busy_slots() {
+  for (Slot* slot = newest; slot != nullptr; slot = slot->older) {
+    if (const std::unique_lock lock{slot->mutex, std::try_to_lock}) continue;
+    slot->descriptor = Slot::taken;
+    slot->user = 0;
+  }
+}
+[[maybe_unused]] const int sees_forks = ::pthread_atfork(nullptr, nullptr, give_up_busy_slots);
+
 Slot* slot_of(int descriptor) {
   Slot* slot = descriptor >= 0 ? newest.load() : nullptr;
   while (slot != nullptr && slot->descriptor != descriptor) slot = slot->older;
