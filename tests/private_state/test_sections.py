@@ -3,7 +3,7 @@
 from c_program import c_program
 from known_issue import known_issue
 from scripts import ScriptTest
-from user import run
+from user import attempt, run
 
 
 class Sections(ScriptTest):
@@ -108,3 +108,32 @@ class Helpers(ScriptTest):
             }"""
         run(*self.command(1), c_program(self.folder, source), cwd=self.folder)
         self.assertEqual(self.text(), "x")
+
+    def test_a_second_flush_ends_while_a_third_thread_waits_for_ones_stream(self):
+        source = """
+            static fdsm_t* dsm;
+            static void give_up(int number) { _exit(7); }
+            static void* flush_all(void* unused) { return fflush(0), unused; }
+            static void* help(void* unused) {
+              pthread_t other;
+              sleep(15), flockfile(stderr);
+              CHECK(!fdsm_lock(dsm, 1));
+              FILE* began = fopen("began", "w");
+              pthread_create(&other, 0, flush_all, 0);
+              while (*(_Atomic int*)stderr->_lock != 2) usleep(1000);  // Until that waits.
+              write(fileno(began), "x", 1);
+              for (signal(SIGALRM, give_up), alarm(4);;) CHECK(!fdsm_unlock(dsm, 1) && !fdsm_lock(dsm, 1));
+            }
+            int main(void) {
+              pthread_t helper; struct stat began;
+              CHECK(!fdsm_attach(0, &dsm) && !fdsm_restore(dsm, 0));
+              if (fdsm_rank(dsm) == 0) pthread_create(&helper, 0, help, 0);
+              while (fdsm_rank(dsm) != 0 && (stat("began", &began) || !began.st_size)) usleep(1000);
+              CHECK(!fdsm_checkpoint(dsm, 1));
+              creat("taken", 0600), _exit(7);
+            }"""
+        program = c_program(self.folder, "#include <fcntl.h>\n#include <sys/stat.h>\n" + source)
+        status, output = attempt(*self.command(2, "--max-restarts", 0), program, cwd=self.folder)
+        self.assertEqual(status, 7, output)
+        with known_issue("second-flush-awaits-stream"):
+            self.assertTrue((self.folder / "taken").exists())
