@@ -133,9 +133,17 @@ class Cluster(Hosts):
         options: list[Word] = ["--resume"] if resumes else self.continuing_options()
         for its in grouped(nodes, self.network.address).values():
             if self.is_job:
-                self.programs.update(dict.fromkeys(its, self.launch_job(its[0], *options)))
+                launcher = self.launch_job(its[0], *options)
+                self.programs.update(dict.fromkeys(self.launched_with(its), launcher))
             else:
                 self.bring_up(its[0], self.log("commands"), "--no-wait")
+
+    def launched_with(self, nodes: list[int]) -> list[int]:
+        """A job's launcher takes all its host's nodes with it, also where those otherwise fail singly."""
+        if not (self.is_job and self.layout.singly):
+            return nodes
+        hosts = set(map(self.network.address, nodes))
+        return [node for node in self.layout.nodes if self.network.address(node) in hosts]
 
     def add_host(self) -> None:
         address = self.network.address(len(self.layout.nodes))
@@ -159,7 +167,7 @@ class Cluster(Hosts):
     def below_programs(self, nodes: list[int]) -> list[Process]:
         programs = dict.fromkeys(self.programs[node] for node in nodes)
         below = [process for program in programs for process in program.descendants()]
-        if self.is_job and self.layout.machines == 1:
+        if self.is_job and (self.layout.machines == 1 or self.layout.singly):
             sockets = [self.path(node, "socket") for node in nodes]
             below = [rank for rank in below if any(map(rank.mentions, sockets))]
         not_clients = {process.pid for process in self.node_processes(nodes)}
@@ -180,6 +188,7 @@ class Cluster(Hosts):
         return [rank for rank in found if rank]
 
     def host_processes(self, nodes: list[int]) -> list[Process]:
+        nodes = self.launched_with(nodes)
         return [self.programs[node] for node in nodes] + self.node_processes(nodes) + self.clients(nodes)
 
     def kill(self, nodes: list[int]) -> None:

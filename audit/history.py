@@ -4,7 +4,7 @@ import json
 import math
 import struct
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from pathlib import Path
@@ -67,6 +67,7 @@ class Fault:
     nodes: list[int]
     start: float
     end: float
+    beside: Sequence[int] = ()  # Other nodes that were killed or paused with the victims' launchers.
 
 
 def read_history(path: Path, skew_us: float) -> list[Op]:

@@ -22,6 +22,6 @@ def check_restarts(ops: list[Op], faults: list[Fault], report: Report) -> None:
     for op in ops:
         if op.kind == h.ENDED:
             met = during(faults, op.start, op.start)
-            excused = any(op.node in fault.nodes or len(fault.nodes) > 2
+            excused = any(op.node in (*fault.nodes, *fault.beside) or len(fault.nodes) > 2
                           for fault in met if fault.kind not in HARMLESS)
             report.expect(Promise.LOAD_ALONE, excused, "an outsider ended with no cause", op, *met)

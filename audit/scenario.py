@@ -207,7 +207,9 @@ class Scenario:
         return [kind for pair in zip(cycle(rest), moves * len(rest)) for kind in pair] or rest + moves
 
     def note(self, kind: str, nodes: list[int], start: float) -> None:
-        self.faults.append(Fault(kind, nodes, start * SECOND, time.time() * SECOND))
+        struck = self.cluster.launched_with(nodes) if kind in (*LOSING, "pause-host") else nodes
+        beside = [node for node in struck if node not in nodes]
+        self.faults.append(Fault(kind, nodes, start * SECOND, time.time() * SECOND, beside))
         with (self.cluster.folder / "faults.json").open("a") as file:
             print(json.dumps(asdict(self.faults[-1])), file=file)
 

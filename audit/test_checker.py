@@ -380,6 +380,10 @@ class Planted(unittest.TestCase):
         self.plant(Promise.LOAD_ALONE, KEPT, outsider(1, 2, h.ENDED), outsider(2, 2, h.ENDED),
                    [fault("cut", 1, 3)])
 
+    def test_outsider_ends_with_its_hosts_launcher(self) -> None:
+        self.plant(Promise.LOAD_ALONE, KEPT, outsider(2, 2, h.ENDED), outsider(3, 2, h.ENDED),
+                   [replace(fault("kill", 1, 3), beside=[0, 2])])
+
     def test_skew_excuses_only_what_it_covers(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
             path = Path(folder, "history")
