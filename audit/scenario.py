@@ -417,7 +417,8 @@ class Scenario:
     def finish(self) -> None:
         cluster = self.cluster
         (cluster.folder / "stop").touch()
-        while time.monotonic() < self.until + GRACE_SECONDS:
+        deadline = max(self.until, time.monotonic()) + GRACE_SECONDS  # The last fault may have run over.
+        while time.monotonic() < deadline:
             if all(program.status() is not None for program in cluster.programs.values()):
                 break
             time.sleep(0.2)
