@@ -186,6 +186,12 @@ bool Tenancies::supported(const Tenancy& tenancy, std::size_t seat) const {
          support.session == promise.session;
 }
 
+bool Tenancies::newly_dropped(const Tenancy& tenancy) const {
+  return std::ranges::any_of(tenancy.view.seats, [&](const Seat& seat) {
+    return links_.promise(seat.node).dropped_at > tenancy.asked_at;
+  });
+}
+
 void Tenancies::ask_keeper(ShardId shard, const Tenancy& tenancy, NodeId keeper) {
   tenancy.registers() ? links_.post(keeper, request_of(shard, tenancy))
                       : subscriptions_.want(keeper, shard, tenancy.view);
@@ -431,8 +437,9 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   const bool awaited = tenancy.awaited;
   review(shard, tenancy);
   const bool hurry = awaited || tenancy.expiry < now + context_.lease_over(3);
-  if (now - tenancy.asked_at >=
-      (hurry ? context_.timing.reply : context_.timing.interest) + context_.grace / 2)
+  // An overloaded node repeats itself less often, but a keeper that has ended its leases is news.
+  const Duration grace = newly_dropped(tenancy) ? Duration{} : context_.grace;
+  if (now - tenancy.asked_at >= (hurry ? context_.timing.reply : context_.timing.interest) + grace / 2)
     ask(shard, tenancy, false);
   if (tenancy.active_since == Time{}) return;
 

@@ -128,6 +128,8 @@ class Tenancies {
   void follow_view(ShardId shard);
   void ask(ShardId shard, Tenancy& tenancy, bool everyone);
   [[nodiscard]] bool supported(const Tenancy& tenancy, std::size_t seat) const;
+  /// Since it last asked, a keeper has said that it has closed this node's session.
+  [[nodiscard]] bool newly_dropped(const Tenancy& tenancy) const;
   void review(ShardId shard, Tenancy& tenancy);
   void watch(ShardId shard, Tenancy& tenancy);
   /// A recall is waiting for saves that cannot reach three keepers.

@@ -49,7 +49,8 @@ void Lease::take_heartbeat(const Batch& batch, Leeway leeway) {
 }
 
 bool Lease::take_answer(const Batch& batch, Leeway leeway) {
-  if (batch.session > promise_.session) promise_ = {promise_.incarnation, batch.session, Time{}};
+  if (batch.session > promise_.session)
+    promise_ = {promise_.incarnation, batch.session, Time{}, promise_.session != 0 ? context_.now : Time{}};
   const bool renews = batch.session != 0 && batch.echo >= forgone_before_;
   if (renews && batch.session == promise_.session && batch.echo != Time{}) {
     promise_.until = std::max(promise_.until, batch.echo + context_.timing.lease);

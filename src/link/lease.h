@@ -12,6 +12,7 @@ struct Promise {
   Incarnation incarnation{};
   std::uint64_t session = 0;
   Time until{};
+  Time dropped_at{};  ///< When this node heard that an earlier session had been closed.
 };
 
 /// How much later than usual a node's answers may be. It only ever makes this node wait longer.

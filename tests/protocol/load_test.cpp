@@ -298,5 +298,42 @@ TEST(Overload, OpeningAHugeBlockTakesNoMoreMessagesAShardThanASmallOne) {
   EXPECT_LE(messages_a_shard(16384), messages_a_shard(1024) * 5 / 4);
 }
 
+// Its programs' calls wait until then.
+TEST(Overload, NodeThatWasStarvedAndCutOffSoonLearnsThatItHasLostItsLock) {
+  for (int variant = 0; variant < 10; ++variant) {
+    SCOPED_TRACE(variant);
+    Story story{7};
+    const std::vector<NodeId> hosts = story.bystanders();
+    const call::Lock lock{{LockSpace::program, 1}};
+    Process& holder = story.attach(hosts[0]);
+    ASSERT_EQ(story.outcome(holder.call(lock)), Outcome::ok);
+    story.host(hosts[0]).starve();
+    story.fabric().isolate({hosts[0]});
+    ASSERT_EQ(story.outcome(story.attach(hosts[1]).call(lock), 2 * Story::bound), Outcome::holder_died);
+    story.wait(variant * 1s);
+    story.host(hosts[0]).resume();
+    story.host(hosts[0]).input().set_strain(Story::lease);
+    story.wait(200ms);
+    story.fabric().heal();
+    EXPECT_TRUE(story.wait_until([&] { return holder.fenced(); }, Story::bound));
+  }
+}
+
+// Its deputy's answers stand in the same queue, and may come too late. Seeds are tried until they do.
+TEST(Overload, HostWhoseNetworkBecomesSlowAllAtOnceIsWaitedFor) {
+  bool waited_for = true;
+  for (std::uint64_t seed = 1; waited_for && seed <= 1000; ++seed) {
+    Story story{7, seed};
+    const NodeId node = story.bystanders()[0];
+    Process& process = story.map(node);
+    ASSERT_TRUE(story.store(process, 7));
+    story.wait(1s);
+    story.fabric().limit({.packets_a_second = 30'000}).slow_down(node, 500);
+    story.wait(5s);
+    waited_for = !process.fenced();
+  }
+  KNOWN_ISSUE("sudden-slowness-fences", waited_for);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
