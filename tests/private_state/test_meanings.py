@@ -204,6 +204,27 @@ class Names(ScriptTest):
         with known_issue("phases-share-a-name"):
             self.assertIn("begins with 0", output)
 
+    def test_a_sum_that_begins_anew_before_a_restarts_first_checkpoint(self):
+        output = self.job(
+            """
+            def month(step=0):
+                block.protect("sum", total := numpy.zeros(9)); total += 1
+                if step:
+                    block.checkpoint(step); total += 1
+                block.unprotect("sum")
+            block.restore(); month(); month(7); month()
+            assert block.restore() == 7
+            month()
+            try:
+                month(14); print("goes on")
+            except fdsm.Invalid as error:
+                assert "a name of its own" in str(error)
+            """,
+            ranks=1,
+        )
+        with known_issue("monthly-sum-refused"):
+            self.assertIn("goes on", output)
+
     def test_a_variable_that_is_made_anew_in_each_step_is_no_phase(self):
         self.job(
             """
