@@ -5,6 +5,7 @@
 #include "job/record.h"
 #include "launch/cluster/bring_up.h"
 #include "launch/cluster/host_changes.h"
+#include "launch/cluster/succession.h"
 #include "launch/cluster/this_host.h"
 #include "launch/processes/nodes.h"
 #include "launch/story.h"
@@ -62,9 +63,10 @@ Result<int> up(const Options& options) {
   }
   const auto nodes = choose(options, site->config, site->nodes);
   FDSM_TRY(nodes);
+  const bool waits = options.chosen.empty() && !options.no_wait;
+  if (!waits) launch::Succession{site->notes, site->config}.release_origins();
   FDSM_TRY(launch::start_nodes(*site, *nodes, options.site.patience));
-  if (!options.no_wait && options.chosen.empty())
-    FDSM_TRY(launch::await_service(*site, options.site.patience));
+  if (waits) FDSM_TRY(launch::await_service(*site, options.site.patience));
   return 0;
 }
 

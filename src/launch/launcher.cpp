@@ -492,6 +492,7 @@ Tried<> Launcher::take_up_attempt() {
     return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
   };
   attempt_.emplace(supervisor_, record_, order_, call_timeout_);
+  if (!succession_watch_) succession_watch_.emplace(supervisor_);
   if (record_.attempts == 1) whereabouts_.note_visit(site_);
   if (!std::exchange(hosts_noted_, true)) whereabouts_.note_hosts(site_, record_);
   if (hosts_.size() > 1 && !has_taken_part(site_)) note_taking_part(site_, true);
@@ -574,6 +575,7 @@ void Launcher::depart(Duration time_for_ranks, Duration time_for_hosts) {
 
 void Launcher::take_leave() {
   ring_.reset();
+  succession_watch_.reset();
   const bool seen_the_end = run_ != 0 && record_.run == run_ && !record_.active();
   whereabouts_.forget_hosts_if_done(site_, record_, seen_the_end);
   if (seen_the_end && !record_.has_checkpoint && !record_.last_job.finished) note_taking_part(site_, false);

@@ -13,6 +13,7 @@
 #include "launch/reports/job_watch.h"
 #include "launch/reports/lookout.h"
 #include "launch/reports/narrator.h"
+#include "launch/reports/succession_watch.h"
 #include "launch/ring.h"
 
 namespace fdsm::launch {
@@ -109,6 +110,7 @@ class Launcher {
   Link link_;
   Errand bell_;
   std::optional<Ring> ring_;
+  std::optional<SuccessionWatch> succession_watch_;
 
   // As of this round.
   Connection* connection_ = nullptr;

@@ -5,6 +5,7 @@
 #include "dump/versions.h"
 #include "job/presence.h"
 #include "launch/cluster/spreading.h"
+#include "launch/cluster/succession.h"
 #include "launch/going_on.h"
 #include "launch/story.h"
 #include "record/placement.h"
@@ -120,8 +121,11 @@ Tried<> Preparation::prepare_block(Connection& connection, const JobRecord& reco
   survey_timeout_ = serving ? call_timeout_ : std::min(2 * survey_timeout_, longest_survey_);
   JOB_TRY(serving);
   if (record.attempts == 0 && !record.begun) {
+    const Succession succession{site_.notes, site_.config};
+    succession.release_origins();
     spread_by_ = std::min(spread_by_, spreading_deadline(patience_));
-    if (boot_time() < spread_by_ && keepers_are_spreading(connection, {}, call_timeout_))
+    if (boot_time() < spread_by_ && (keepers_are_spreading(connection, {}, call_timeout_) ||
+                                     !succession.has_ended(connection, call_timeout_)))
       return tl::unexpected{Outcome::unavailable};
   }
   if (!record.erasing()) return {};

@@ -646,18 +646,39 @@ class Notes(OnHosts):
 class Allocations(OnHosts):
     """Slurm chooses the hosts, which each have a disk of their own."""
 
-    def assert_step_on(self, hosts, last, patience="60s", **how):
+    def allocation(self, hosts, last, patience="60s", late=(), **how):
         names = [f"{self.prefix}{host}" for host in hosts]
         where = "--slurm", "--size", "4M", "--key", "key", "--give-up-after", patience
         how |= {"SLURM_JOB_NODELIST": ",".join(names), "SLURM_JOB_ID": last}
         places = ([*where, "--host", name, "--dir", f"{name}/run"] for name in names)
-        launchers = [self.adder(None, last, "--continue", where=place, **how) for place in places]
-        output = "".join(launcher.finish()[1] for launcher in launchers)
+        on_time = (place for host, place in zip(hosts, places) if host not in late)
+        launchers = [self.adder(None, last, "--continue", where=place, **how) for place in on_time]
+        return "".join(launcher.finish()[1] for launcher in launchers)
+
+    def assert_step_on(self, hosts, last, patience="60s", **how):
+        output = self.allocation(hosts, last, patience, **how)
         self.assertEqual((steps("begins", output), steps("total", output)), ([last - 1], [last]), output)
 
     def test_a_cluster_that_has_replaced_a_lost_one_takes_a_new_host(self):
         for step, hosts in enumerate([range(1, 7), range(4, 10), [4, 5, 6, 7, 8, 10]], 1):
             self.assert_step_on(hosts, step)
+
+    def test_hosts_keep_their_data_for_successors_that_have_not_caught_up(self):
+        self.assert_step_on(range(1, 7), 1, archive=False)
+        self.allocation([1, 2, 3, 4, 7, 8], 2, "1s", late=[7, 8], archive=False)
+        output = self.allocation([1, 2, 5, 6, 7, 8], 2, "10s", archive=False)
+        self.assertIn(f"may lack pages without {self.prefix}3,{self.prefix}4.", output)
+        with known_issue("second-swap-refused"):
+            self.assertIn("total 2", output)
+        # The last two are then needed.
+        shutil.rmtree(f"{self.prefix}1")
+        self.assert_step_on(range(1, 7), 2, archive=False)
+
+    def test_nodes_that_have_caught_up_count_again_and_part_when_hosts_come(self):
+        for step, hosts in enumerate([range(1, 6), [1, 2, 3, 6], [1, 2, 3, 6, 7], [3, 6, 7, 4, 5]], 1):
+            self.assert_step_on(hosts, step, archive=False)
+            described = Path(f"{self.prefix}3/run/cluster.toml").read_text()
+            self.assertEqual(described.count(self.prefix), 5, described)
 
     def test_a_job_should_go_on_with_fewer_hosts_and_does_with_all_again(self):
         self.assert_step_on(range(1, 7), 1, archive=False)

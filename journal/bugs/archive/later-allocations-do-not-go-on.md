@@ -6,5 +6,4 @@
 - **Fix:** A host moves its old nodes' folders to `left-behind` before the new cluster forms.
 - **Test:** `archive.going_on.allocations`, which failed before.
 - **Built, and taken out:** Missing nodes moved, blank, to the hosts that remained. A later allocation then blanked them again, so on own disks nodes now stay on any host that is listed. But if the small allocation was cancelled before they had caught up, the returning hosts set their good data aside, and the checkpoint did not serve. So `smaller-allocation-waits` stays open.
-- **What a fix needs:** A host may set its data aside only once its successor has caught up. By reading, that holds where a new host is the successor too.
-- **Cost:** A host with two nodes keeps both for as long as it is listed.
+- **Since:** The same loss, with a new host as the successor, has [its own fix](move-outruns-its-data.md).

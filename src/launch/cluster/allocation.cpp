@@ -48,7 +48,8 @@ Result<bool> replace_hosts(const ClusterFolder& folder, const ClusterConfig& con
   }
   const auto next = replacement.next(config, listed);
   FDSM_TRY(next);
-  return rewrite(folder, config, *next, [&] { return replacement.set_moved_nodes_aside(config, *next); });
+  return rewrite(folder, config, *next,
+                 [&] { return replacement.set_moved_nodes_aside(config, *next, listed); });
 }
 
 }  // namespace

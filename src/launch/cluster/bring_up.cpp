@@ -4,6 +4,7 @@
 
 #include "job/presence.h"
 #include "launch/cluster/spreading.h"
+#include "launch/cluster/succession.h"
 #include "launch/link.h"
 #include "launch/processes/nodes.h"
 #include "launch/story.h"
@@ -48,6 +49,12 @@ Result<> await_service(const Site& site, Duration patience) {
     const Time limit = std::min(deadline, spreading_deadline(patience));
     while (boot_time() < limit &&
            keepers_are_spreading(*connection, {share.part, share.parts}, time_until(deadline)))
+      std::this_thread::sleep_for(site.config.lease / 10);
+    // No launcher stays to see its end.
+    const Succession succession{site.notes, site.config};
+    succession.release_origins();
+    while (site.watches_succession() && boot_time() < deadline && connection->usable() &&
+           !succession.has_ended(*connection, time_until(deadline)))
       std::this_thread::sleep_for(site.config.lease / 10);
     return {};
   }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "launch/cluster/site.h"
+#include "launch/cluster/succession.h"
 
 namespace fdsm::launch {
 
@@ -19,10 +20,13 @@ class Replacement {
   [[nodiscard]] std::set<std::string> dropped_hosts(const ClusterConfig& config,
                                                     const std::vector<HostConfig>& listed) const;
   /// The description after `config`. The first host to ask decides, so it may be for an earlier allocation.
+  /// It refuses one that would leave the cluster, with the nodes that are still behind, short of keepers.
   [[nodiscard]] Result<ClusterConfig> next(const ClusterConfig& config,
                                            const std::vector<HostConfig>& listed) const;
-  /// What a node has left here would be a disk that has gone back in time, should the node return.
-  [[nodiscard]] Result<> set_moved_nodes_aside(const ClusterConfig& config, const ClusterConfig& next) const;
+  /// What a node has left here would be a disk that has gone back in time, should the node return. So
+  /// it is set aside, unless it is Succession::held().
+  [[nodiscard]] Result<> set_moved_nodes_aside(const ClusterConfig& config, const ClusterConfig& next,
+                                               const std::vector<HostConfig>& listed) const;
   /// Before a new cluster is formed in place of a lost one. They would pass for other hosts', in a shared
   /// folder.
   [[nodiscard]] Result<> set_renumbered_nodes_aside(const ClusterConfig& lost, const Site& blank) const;
@@ -42,6 +46,9 @@ class Replacement {
     ClusterConfig config;
   };
   [[nodiscard]] std::optional<Latest> latest() const;
+  /// Leaves the notes of the next description, unless another host has.
+  [[nodiscard]] Result<> decide(const ClusterConfig& config, const std::vector<HostConfig>& listed) const;
+  [[nodiscard]] bool may_start_over(const ClusterConfig& config, const std::vector<HostConfig>& listed) const;
   /// The job has since run on another cluster.
   [[nodiscard]] bool is_left_over(const ClusterConfig& config) const;
   [[nodiscard]] bool applies_to(const ClusterConfig& config) const;

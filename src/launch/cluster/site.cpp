@@ -474,6 +474,7 @@ Result<Site> open_site(const SiteOptions& options, const std::function<Result<>(
       return fail(site.folder.root.string() +
                   " is not fully formatted; give the command that began it on every host");
   }
+  if (options.starts_nodes && site.config.move != 0) site.notes = notes_folder(options);
   return site;
 }
 

@@ -59,12 +59,16 @@ struct Site {
   /// Set if the command starts the nodes of a cluster that exists.
   std::shared_ptr<const FolderClaim> claim;
   std::set<std::string> unlisted{};  ///< See Replacement::dropped_hosts().
+  std::filesystem::path
+      notes{};  ///< notes_folder(), if the command starts the nodes of a cluster that has moved.
 
   /// What this host is called in the job record.
   [[nodiscard]] NodeId host() const;
   [[nodiscard]] const std::string& address() const { return config.hosts[raw(nodes.front())].address; }
   /// How many working hosts come before this one.
   [[nodiscard]] std::uint32_t position() const;
+  /// A few hosts do, of which one is left while the cluster serves.
+  [[nodiscard]] bool watches_succession() const { return position() < quorum; }
   /// The folder's, without this host's name, as in /scratch/n001/run1.
   [[nodiscard]] std::string path_on_any_host() const;
 };
