@@ -436,7 +436,7 @@ Tried<> Launcher::start_attempt() {
     JOB_TRY(repeats);
     JOB_TRY(hear_objection(*connection_, record_, order_.missing_work, call_timeout_));
     if (order_.missing_work.empty()) order_.missing_work = whereabouts_.doubt_when_gathered(site_);
-    if (order_.changed_input.first == 0 && (!record_.fresh || order_.archived.newest)) look_at_input_files();
+    if (order_.changed_input.first == 0 && may_be_another_experiment(order_)) look_at_input_files();
     JOB_TRY(preparation_.complete_findings(*connection_, record_, order_));
     const job::Event start = job_start(record_, order_, *repeats);
     // The record has no room for all of a long refusal.
@@ -460,9 +460,10 @@ Tried<> Launcher::start_attempt() {
 }
 
 void Launcher::look_at_input_files() {
-  if (vouches_for_inputs(order_)) return;
   const InputNote last = input_watch_.last_run();
-  order_.changed_input = {last.job_id, last.changed_file()};
+  // The job has not run since. A new cluster has its state from a copy.
+  const bool is_current = last.sealed_in != 0 && (last.sealed_in == record_.attempt || record_.attempt == 0);
+  order_.changed_input = {last.job_id, is_current ? last.changed_file() : ""};
 }
 
 Tried<> Launcher::take_up_attempt() {
@@ -580,6 +581,8 @@ void Launcher::take_leave() {
   whereabouts_.forget_hosts_if_done(site_, record_, seen_the_end);
   if (seen_the_end && !record_.has_checkpoint && !record_.last_job.finished) note_taking_part(site_, false);
   depart({}, seen_the_end ? 2 * call_timeout_ : Duration{});
+  if (all_departed_ == true && (seen_the_end || situation_.stop_signal != 0))
+    input_watch_.seal(record_.attempt);
   if (seen_the_end && record_.state != State::abandoned &&
       (all_departed_ == false || record_.launchers.count() < hosts_.size()))
     whereabouts_.note_end(site_,

@@ -78,7 +78,7 @@ class Launcher {
   job::Tried<> replace_straggler();
   job::Tried<> start_attempt();
   job::Tried<> take_up_attempt();
-  /// Unless the user has vouched for them. See Order::changed_input.
+  /// See Order::changed_input.
   void look_at_input_files();
   job::Tried<> attend_attempt();
 

@@ -34,6 +34,7 @@ struct Order {
   bool continues = false;   ///< The same job may go on from its checkpoint.
   bool uses_block = false;  ///< --continue was given, and not only implied.
   bool unasked = false;     ///< It was `fdsm batch` that gave it, and not the user.
+  bool is_batch = false;    ///< `fdsm batch` has started this launcher.
   /// A systemd unit gives this command, again at each boot. It implies `continues`.
   bool is_unit = false;
   bool resume = false;  ///< Whatever job the block holds may go on.
@@ -85,9 +86,10 @@ inline constexpr const char* work_is_elsewhere =
 
 /// By --continue or --resume, as a systemd unit, or as the requeued batch job that began the record's.
 [[nodiscard]] bool asks_to_continue(const job::JobRecord& record, const Order& order);
-/// The user's own --continue or --resume says that the job may go on with its inputs as they are.
-[[nodiscard]] inline bool vouches_for_inputs(const Order& order) {
-  return order.resume || (order.uses_block && !order.unasked);
+/// A new submission that does not say how to start. A later start of any submission means the same job,
+/// whatever its script or its user has done to the job's files.
+[[nodiscard]] inline bool may_be_another_experiment(const Order& order) {
+  return order.unasked && order.batch_job.requeues == 0;
 }
 /// True with --fresh, unless a requeued script would erase its own progress.
 [[nodiscard]] bool erases(const job::JobRecord& record, const Order& order);

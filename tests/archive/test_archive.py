@@ -20,7 +20,7 @@ from user import BUILD, FDSM, SOURCE, Background, attempt, cluster, run
 sys.path.append(str(SOURCE / "tests" / "launch"))
 from jobs import HostsTest, eventually, node_pid, steps  # noqa: E402
 
-# Every cell says which step it is of. It runs up to the step in the file ".last", and exits with $STATUS.
+# Every cell says which step it is of. It runs up to the step in the file "last", and exits with $STATUS.
 MODEL = """
 import fdsm, numpy, os, sys, time
 block = fdsm.attach()
@@ -31,7 +31,7 @@ cells = numpy.arange(240 * 300).reshape(240, 300)[sea.where]
 assert (sea.inner == step * cells).all() and (ice == step % 2).all()
 block.barrier()
 block.rank or print("begins", step, flush=True)
-while not block.allreduce(numpy.array([step >= int(open(".last").read())], "i8"))[0]:
+while not block.allreduce(numpy.array([step >= int(open("last").read())], "i8"))[0]:
     step += 1
     sea.inner[:] += cells
     sea.refresh()
@@ -69,7 +69,7 @@ class ArchiveTest(HostsTest):
 
     def run_to(self, last):
         Path("last.new").write_text(str(last))
-        os.rename("last.new", ".last")
+        os.rename("last.new", "last")
 
     def start(self, last, *options, ranks=3, where=None, **env):
         self.run_to(last)

@@ -691,36 +691,22 @@ class Inputs(GoingOnTest):
     def setUp(self):
         super().setUp()
         code = ADDER.replace('os.environ["ADD"]', 'open("input").read()')
-        # Its own output, which it also reads.
-        own = "open('count').read(); open('draft', 'w').write(str(os.getpid())); os.rename('draft', 'count')"
-        Path("adder.py").write_text(code.replace("exec(", f"{own}\nexec("))
+        Path("adder.py").write_text(code.replace("exec(", "open('count').read()\nexec("))
         Path("count").touch()
 
     def start(self, requeues, add):
         Path("input").write_text(str(add))
         return {"archive": False, "SLURM_JOB_ID": 7, "SLURM_RESTART_COUNT": requeues}
 
-    def test_a_requeue_goes_on_only_with_the_bytes_that_the_job_has_read(self):
+    def test_a_requeue_goes_on_although_a_file_has_changed_and_should_not_if_that_is_an_input(self):
         self.assert_adds(1, "run", 1, **self.start(0, 1))
-        self.assert_turned_away("input has changed", "run", 2, **self.start(1, 5))
-        self.assert_adds(2, "run", 2, **self.start(2, 1))
-        self.assert_adds(7, "run", 3, "--continue", **self.start(3, 5))
-        self.assert_adds(12, "run", 4, **self.start(4, 5))
+        Path("count").write_text("from the script")
+        self.assert_adds(2, "run", 2, **self.start(1, 1))
+        output = self.adder("run", 3, **self.start(2, 5)).finish()[1]
+        with known_issue("unseen-input-changes"):
+            self.assertEqual(steps("begins", output), [])
 
-    def test_so_does_a_unit(self):
-        self.inside = "sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "sh"
-        Path("input").write_text("1")
-        self.assert_adds(1, "run", 1, archive=False)
-        Path("input").write_text("5")
-        self.assert_turned_away("input has changed", "run", 2, archive=False)
-
-    def test_and_a_spent_fresh_that_has_only_its_archive(self):
-        self.assert_adds(1, "run", 1, "--fresh", **self.start(0, 1) | {"archive": True})
-        shutil.rmtree("run")
-        requeued = self.start(1, 5) | {"archive": True}
-        self.assert_turned_away("input has changed", "run", 2, "--fresh", **requeued)
-
-    def test_and_so_should_a_restart(self):
+    def test_nor_should_a_restart(self):
         job = self.held("run", 1, **self.start(0, 1))
         self.start(0, 5)
         os.kill(int(Path("run/rank-0.pid").read_text()), signal.SIGKILL)
@@ -728,14 +714,6 @@ class Inputs(GoingOnTest):
         output = job.finish()[1]
         with known_issue("unseen-input-changes"):
             self.assertEqual(steps("begins", output), [0])
-
-    def test_what_a_ranks_command_writes_is_no_changed_input(self):
-        appends = "open('log').read(); os.system('echo >>log')"
-        Path("log").touch()
-        for step in 1, 2:
-            self.assert_adds(step, "run", step, **self.start(step, 1), AT_THE_END=appends)
-            # As that command would, had it come later.
-            Path("log").write_text("more")
 
     def sweep(self, *adds):
         for add in adds:
@@ -748,13 +726,6 @@ class Inputs(GoingOnTest):
         output = self.adder("run", 1, **self.start(1, 2)).finish()[1]
         with known_issue("skipping-sweep-refused"):
             self.assertNotIn("several runs", output)
-
-    def test_a_file_counts_although_the_rank_has_made_the_link_to_it(self):
-        Path("deck").write_text("a")
-        reads = "os.symlink('deck', 'fort.10'); open('fort.10').read()"
-        self.assert_adds(1, "run", 1, **self.start(0, 1), AT_THE_END=reads)
-        Path("deck").write_text("b")
-        self.assert_turned_away("deck has changed", "run", 2, **self.start(1, 1))
 
 
 class Open(OnHosts):

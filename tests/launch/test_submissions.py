@@ -179,7 +179,37 @@ class Members(BatchTest):
             (self.folder / name).write_text("dt = 300")
         self.assert_goes_on(saved, self.start(job=9))
 
-    def test_nor_should_it_if_only_a_wrapper_reads_that(self):
+    def test_it_does_if_the_file_has_changed_while_the_job_ran_and_so_does_a_requeue(self):
+        self.use_model(f"{STEPPER} {self.stop_file} <history")
+        (self.folder / "history").write_text("1")
+        job = self.start()
+        job.await_line("passed")
+        notes = ".fdsm-inputs-" + "?" * 16
+        eventually(lambda: any("history" in one.read_text() for one in self.folder.rglob(notes)), "a note")
+        # As a rank on another host would.
+        (self.folder / "history").write_text("12")
+        saved = self.signal_launcher(job)
+        self.assert_goes_on(saved, self.start(job=8))
+        self.stop_file.unlink(missing_ok=True)
+        saved = self.signal_launcher(self.start("--fresh", job=9))
+        (self.folder / "history").write_text("123")
+        self.assert_goes_on(saved, self.requeued("--fresh", job=9))
+
+    def test_but_not_if_it_is_behind_the_ranks_own_link_beside_its_own_output(self):
+        code = (
+            "import fdsm, os, sys; block = fdsm.attach(); print('begins', block.restore());"
+            "os.symlink('deck', 'fort.10'); open('fort.10').read(); open('count').read(); open('count', 'w');"
+            "block.checkpoint(1); sys.exit(3)"
+        )
+        self.use_model(f'{sys.executable} -c "{code}"')
+        for name in "count", "deck":
+            (self.folder / name).write_text("a")
+        self.assertEqual(self.start().finish()[0], 3)
+        for name in "count", "deck":
+            (self.folder / name).write_text("b")
+        self.assert_runs_nothing(1, "deck has changed", self.start(job=8))
+
+    def test_nor_should_it_if_only_a_wrapper_reads_the_file(self):
         self.use_model(f'env DT="$(cat namelist)" {STEPPER} {self.stop_file}')
         (self.folder / "namelist").write_text("300")
         self.signal_launcher(self.start())

@@ -173,9 +173,7 @@ void Whereabouts::tell(const Site& site, Order& order) const {
 }
 
 fs::path Whereabouts::input_note(const Site& site) const {
-  if (order_.batch_job.id == 0 && !order_.is_unit) return {};
-  return place_.empty() ? site.folder.root / ".fdsm-inputs"
-                        : path_of("inputs", digest_of({job_, site.path_on_any_host()}));
+  return order_.is_batch ? path_of("inputs", digest_of({job_, site.path_on_any_host()})) : Path{};
 }
 
 std::string Whereabouts::later_run(const Site& site, std::uint64_t command) const {

@@ -14,6 +14,9 @@ namespace fdsm::launch {
 std::optional<std::uint64_t> stamp_of(const std::string& path) {
   struct stat status{};
   if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+  // NFS shows what another host has written only once the file is opened.
+  if (const Fd file{::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)}; file)
+    ::fstat(file.get(), &status);
   const std::array<std::int64_t, 6> facts{static_cast<std::int64_t>(status.st_ino),
                                           status.st_size,
                                           status.st_mtim.tv_sec,
@@ -35,7 +38,7 @@ std::string InputNote::changed_file() const {
 InputNote InputNote::from(const std::filesystem::path& file) {
   InputNote note;
   std::istringstream words{read_own_file(file).value_or("")};
-  words >> note.job_id;
+  words >> note.job_id >> note.sealed_in;
   std::string path;
   for (InputFile one; words >> one.stamp >> one.digest >> one.varies >> std::quoted(path);)
     note.files[path] = one;
@@ -44,7 +47,7 @@ InputNote InputNote::from(const std::filesystem::path& file) {
 
 std::string InputNote::text() const {
   std::ostringstream words;
-  words << job_id << '\n';
+  words << job_id << ' ' << sealed_in << '\n';
   for (const auto& [path, one] : files)
     words << fmt::format("{} {} {:d} ", one.stamp, one.digest, one.varies) << std::quoted(path) << '\n';
   return words.str();

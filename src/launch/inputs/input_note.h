@@ -1,5 +1,5 @@
-// The files that a job has read. They show that a start which nobody has asked to go on has other inputs, but
-// never that it has the same.
+// The files that a job has read. They show that a new submission has other inputs, but never that it has the
+// same.
 #pragma once
 
 #include <cstdint>
@@ -13,7 +13,7 @@ namespace fdsm::launch {
 struct InputFile {
   std::uint64_t stamp = 0;   ///< While stamp_of() gives this, the file need not be read again.
   std::uint64_t digest = 0;  ///< Zero until it has been read.
-  bool varies = false;       ///< The job has written it, or has gone on reading it as it changed.
+  bool varies = false;       ///< The job has written it, or it has changed while the job ran.
 };
 
 /// Nothing unless it is a regular file.
@@ -21,6 +21,9 @@ struct InputFile {
 
 struct InputNote {
   std::uint64_t job_id = 0;
+  /// The attempt after whose end the files were seen once more, or zero. Only a change since then is certain
+  /// not to be the job's own.
+  std::uint32_t sealed_in = 0;
   std::map<std::string, InputFile> files;
 
   /// The path of one that has other bytes now, or nothing. One that is gone may have been temporary, or

@@ -75,12 +75,17 @@ class InputWatch::Collector {
     wake();
   }
 
-  void end() {
+  void end(std::uint32_t last_attempt) {
     std::unique_lock lock{mutex_};
     take_reports();
     ended_ = true;
     wake();
     idle_.wait_for(lock, time_for_last_digests, [this] { return unread_.empty(); });
+    if (last_attempt != 0) {
+      for (auto& [path, file] : note_.files) file.varies = file.varies || stamp_of(path) != file.stamp;
+      note_.sealed_in = last_attempt;
+      unsaved_ = true;
+    }
     save();
     file_.clear();
   }
@@ -230,7 +235,7 @@ class InputWatch::Collector {
 };
 
 InputWatch::~InputWatch() {
-  if (collector_) collector_->end();
+  if (collector_) collector_->end(last_attempt_);
 }
 
 std::vector<std::string> InputWatch::follow(std::uint64_t job_id) {
@@ -245,6 +250,7 @@ std::vector<std::string> InputWatch::follow(std::uint64_t job_id) {
   collector_->catch_up();
   InputNote note = InputNote::from(note_);
   if (note.job_id != job_id) note = {job_id};
+  note.sealed_in = 0;
   collector_->begin(std::move(note));
   return {fmt::format("{}=/proc/{}/fd/{}", job::opened_files_variable, ::getpid(), collector_->inlet())};
 }

@@ -21,12 +21,15 @@ class InputWatch {
   /// Before ranks start. The files that the job has read count as they are now. Returns what to add to the
   /// ranks' environment.
   [[nodiscard]] std::vector<std::string> follow(std::uint64_t job_id);
+  /// No rank runs any more, on any host. See InputNote::sealed_in.
+  void seal(std::uint32_t attempt) { last_attempt_ = attempt; }
 
  private:
   class Collector;
 
   std::filesystem::path note_;
   std::shared_ptr<Collector> collector_;
+  std::uint32_t last_attempt_ = 0;
 };
 
 }  // namespace fdsm::launch

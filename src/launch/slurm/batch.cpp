@@ -59,6 +59,7 @@ Result<int> be_launcher(BatchOptions options) {
   ::setenv("FDSM_LAUNCH", options.launch.c_str(), 1);
   if (!options.all_hosts.empty()) ::setenv("SLURM_STEP_NODELIST", options.all_hosts.c_str(), 1);
   Order& order = options.run.order;
+  order.is_batch = true;
   if (options.rejoins) {
     order.fresh = order.resume = order.accept_loss = false;
     order.continues = true;
