@@ -91,7 +91,10 @@ std::optional<job::JobRecord> record_in(const nlohmann::json& json) {
 job::JobRecord record_for_copy(job::JobRecord record) {
   record.launchers = record.usable = record.placed = record.drained = record.slow = {};
   record.restarts.clear();
-  const bool held = record.restores && !record.last_job.finished;
+  // A job may have been given a checkpoint to start from, and have ended before its own restore.
+  const bool goes_back =
+      record.restores || record.starts_from_checkpoint() || record.contents == job::Contents::at_checkpoint;
+  const bool held = goes_back && !record.last_job.finished;
   record.block = {.now = held ? Block::held : Block::settled};
   record.contents = held                       ? job::Contents::mid_step
                     : record.last_job.finished ? job::Contents::whole

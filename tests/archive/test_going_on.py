@@ -270,6 +270,15 @@ class Loads(GoingOnTest):
         status, output = self.adder("second", 0, "--from", 1, AT_THE_END=once).finish()
         self.assertEqual((status, steps("total", output)), (137, []), output)
 
+    def test_a_branch_that_ends_before_its_restore_goes_on_from_its_own_copy(self):
+        self.assert_adds(1, "first", 1)
+        early = "block = fdsm.attach()\nos.environ['LAST'] != '0' or sys.exit(3)"
+        Path("adder.py").write_text(ADDER.replace("block = fdsm.attach()", early))
+        branch = "--continue", "--from-archive", self.archive, "--from", 1
+        self.archive = self.folder / "branch"
+        self.assertEqual((self.adder("second", 0, *branch).finish()[0], self.listed()), (3, [1]))
+        self.assertIn("begins 1", self.assert_adds(2, "blank", 2, *branch))
+
     def test_a_copy_replaces_a_block_that_was_only_read_and_none_that_was_written(self):
         self.assert_adds(1, "first", 1)
         with cluster(self.folder / "read", 5, "4M") as folder:
