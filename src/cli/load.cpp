@@ -51,17 +51,20 @@ class Loader {
     const auto hold_locks = [&] {
       return in_words(job::hold_locks(session_.connection(), plan_.broken_locks, timeout()));
     };
-    // A refusal must come before prepare(), whose checkpoint can be neither undone nor taken with a lock.
+    // They are only tried here, since prepare() cannot take its checkpoint with a lock.
     FDSM_TRY(hold_locks());
     job::give_locks_back(session_.connection(), plan_.broken_locks, timeout());
+    const JobRecord before = record_;
     FDSM_TRY(prepare());
     if (record_.attempt != planned.attempt) return fail("a job has started meanwhile");
-    const Block found = record_.block.now;
+    job::CancelLoad cancel{.found = record_.block.now, .target = record_.load.target};
+    if (has_only_our_checkpoint(before)) cancel.before_checkpoint = before.contents;
     FDSM_TRY(close_block());
     // Others could write, and create arrays, until now.
     if (const Result<> known = check_names().and_then([&] { return find_step(); }).and_then(hold_locks);
         !known) {
-      FDSM_TRY(change(job::CancelLoad{seen(), found}));
+      cancel.seen = seen();
+      FDSM_TRY(change(cancel));
       return tl::unexpected{known.error()};
     }
     return carry_out().map_error([&](const Error& error) {
@@ -170,6 +173,15 @@ class Loader {
       FDSM_TRY(take(job::read_record(session_.connection(), timeout())));
     }
     return {};
+  }
+
+  /// Nobody else has taken one or gone back to it, nor begun to go back.
+  [[nodiscard]] bool has_only_our_checkpoint(const JobRecord& before) const {
+    if (before.has_checkpoint || before.left_unrestorable() ||
+        (record_.block.now != Block::settled && record_.block.now != Block::keeping))
+      return false;
+    const auto after = job::apply(before, job::Commit{});
+    return after && record_.has_checkpoint && record_.milestones() == after->milestones();
   }
 
   Result<> close_block() {

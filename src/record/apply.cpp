@@ -638,6 +638,11 @@ Verdict on(JobRecord& record, const BeginLoad& event) {
 Verdict on(JobRecord& record, const CancelLoad& event) {
   if (!undisturbed(record, event.seen) || !record.loading()) return overtaken;
   set_block(record, event.found);
+  record.load.target = event.target;
+  if (event.before_checkpoint) {
+    record.has_checkpoint = false;
+    record.contents = *event.before_checkpoint;
+  }
   return accepted;
 }
 

@@ -278,6 +278,10 @@ struct BeginLoad {
 struct CancelLoad {
   Seen seen;
   Block found = Block::settled;
+  std::uint32_t target = 0;  ///< Of an earlier load that was cut short.
+  /// If the only checkpoint is the one that it has just taken for its way back: the contents before that. A
+  /// restore would otherwise undo all later writes.
+  std::optional<Contents> before_checkpoint{};
 };
 /// It is about to change the arrays' names.
 struct NoteNames {

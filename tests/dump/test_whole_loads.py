@@ -102,6 +102,15 @@ class WholeLoads(Loads):
             self.assertEqual(self.go_on(load)[0], 0)
         self.assertEqual(self.ice("--restore"), [2])
 
+    def test_a_load_that_is_refused_at_the_last_moment_leaves_no_checkpoint_to_undo_writes(self) -> None:
+        with fdsm.attach(socket_of(self.cluster, 3)) as block:
+            with self.stopped("load", "--array", "wind", "wind.npy", start=1) as load:
+                block.array("done", (1,), "int64")
+                status, output = self.go_on(load)
+            self.assertEqual((status, "nothing was loaded" in output), (1, True), output)
+            block["done"][0] = 100
+        self.assertIn("done 110.", self.job(10))
+
     def test_a_program_that_attached_earlier_reads_no_part_of_a_load(self) -> None:
         self.fdsm("load", "--array", "ice", "1.npy")
         with fdsm.attach(socket_of(self.cluster, 3)) as block:

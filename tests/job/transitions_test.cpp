@@ -164,5 +164,13 @@ TEST_F(Transitions, AJobThatNeverRestoredIsNotMoved) {
   EXPECT_FALSE(job::apply(record, ReplaceStraggler{1, only(1)}));
 }
 
+TEST_F(Transitions, ALoadThatIsCalledOffLeavesTheOneThatWasCutShortToBeRepeated) {
+  submit(BeginLoad{Seen::in(record), 7});
+  submit(BeginLoad{Seen::in(record), 0});
+  submit(CancelLoad{Seen::in(record), Block::loading, 7});
+  EXPECT_TRUE(record.loading());
+  EXPECT_EQ(record.load.target, 7U);
+}
+
 }  // namespace
 }  // namespace fdsm::job
