@@ -67,7 +67,7 @@ it do not get: their deputies are out of reach, so they count as gone. So all wo
 **Taken back.** The measured builds also left out the first dial to a peer whose deputy had answered before. An independent test then blocked UDP in a running cluster and gave one host a wrong MTU.
 Its stall outlasted the lease, and its writer was fenced in 8 of 14 runs, against none before. Dials are dear only where many nodes share few cores, so that dial is made again.
 
-**Still open,** with no test: it takes real nodes that are short of processors.
+**Still open,** as `slow-bridge-is-flooded`. It takes real nodes that are short of processors.
 
 ## With a budget for late machines
 
