@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <cstring>
+#include <set>
 
 #include "record/placement.h"
 #include "system/clock.h"
@@ -36,6 +37,17 @@ bool present_here(const Connection& connection, std::uint32_t run) {
   const Fd folder{::open(connection.folder().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
   struct flock lock = byte_of(run, F_WRLCK);
   return folder && ::fcntl(folder.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
+Tried<> await_shards_of_locks(Connection& connection, const JobRecord& record) {
+  const Layout& layout = connection.layout();
+  std::set<ShardId> shards;
+  for (const NodeId host : members(record.launchers))
+    shards.insert(layout.shard_of(layout.lock_page(presence_lock(record.run, host))));
+  for (const ShardId shard : shards)
+    JOB_TRY(ask(connection, call::Restore{.part = raw(shard), .parts = layout.shards()},
+                lock_patience(connection)));
+  return {};
 }
 
 }  // namespace
@@ -86,6 +98,14 @@ Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& rec
 }
 
 Tried<JobRecord> await_sign_of_life(Connection& connection, const JobRecord& record) {
+  // After a power cut, a lock that nobody holds cannot be had until its shard's last keeper is back.
+  if (!present_here(connection, record.run)) {
+    if (const Tried<> serving = await_shards_of_locks(connection, record); !serving) {
+      auto now = read_record(connection, lock_patience(connection));
+      if (!now || now->revision != record.revision) return now;
+      return tl::unexpected{Outcome::unavailable};
+    }
+  }
   const Time until = boot_time() + lock_patience(connection);
   const auto slice = std::chrono::ceil<Timeout>(std::max<Duration>(connection.lease() / 4, 200ms));
   for (;;) {

@@ -18,6 +18,9 @@ class Overtaken final : public Connection {
     if (event_ && std::holds_alternative<call::Checkpoint>(call)) std::exchange(event_, {})();
     if (std::holds_alternative<call::Modify>(call) && timeout != Timeout{} && timeout < writes_take)
       return {Outcome::unknown};
+    if (only_record_serves &&
+        (std::holds_alternative<call::Lock>(call) || std::holds_alternative<call::Restore>(call)))
+      return {Outcome::unavailable};
     return real_.call(call, timeout);
   }
   [[nodiscard]] NodeId node() const override { return real_.node(); }
@@ -40,6 +43,7 @@ class Overtaken final : public Connection {
   }
 
   Duration writes_take{};
+  bool only_record_serves = false;
 
  private:
   Connection& real_;
@@ -102,6 +106,15 @@ TEST_F(Presence, ClosingAJobMayTakeAsLongAsTheCallerAllows) {
   const auto closed = job::current_job(slow, std::chrono::seconds{60});
   ASSERT_TRUE(closed);
   EXPECT_EQ(closed->state, job::State::abandoned);
+}
+
+TEST_F(Presence, LocksThatWaitForALateKeeperAreNoSignOfLife) {
+  const job::JobRecord record = begin_job();
+  Overtaken early{*outsider, {}};
+  early.only_record_serves = true;
+  EXPECT_FALSE(job::await_sign_of_life(early, record));
+  early.only_record_serves = false;
+  EXPECT_EQ(job::await_sign_of_life(early, record).value().state, job::State::abandoned);
 }
 
 // Each lock is free when its turn comes, as when the hosts are restarted one after another.
