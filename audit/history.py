@@ -1,7 +1,9 @@
 """Reads the recorder's files (see history.h) and the list of faults."""
 
+import errno
 import json
 import math
+import os
 import struct
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Sequence
@@ -70,8 +72,21 @@ class Fault:
     beside: Sequence[int] = ()  # Other nodes that were killed or paused with the victims' launchers.
 
 
+def before_last_hole(path: Path) -> bytes:
+    """A history is mostly one hole, and a large job leaves a thousand of them."""
+    with path.open("rb") as file:
+        end = 0
+        try:
+            while True:
+                end = os.lseek(file.fileno(), os.lseek(file.fileno(), end, os.SEEK_DATA), os.SEEK_HOLE)
+        except OSError as error:
+            if error.errno != errno.ENXIO:
+                raise
+        return os.pread(file.fileno(), end, 0)
+
+
 def read_history(path: Path, skew_us: float) -> list[Op]:
-    used = path.read_bytes().rstrip(b"\0")
+    used = before_last_hole(path).rstrip(b"\0")
     used, source = used + bytes(-len(used) % LAYOUT.size), path.name
     return [
         Op(kind, key, value, start, math.inf if code == NO_ANSWER else start + wait + 1 + skew_us, node,
