@@ -9,6 +9,7 @@
 short seated[MOVES + 1]; /* The hosts of each view, a bit each. */
 byte stored[HOSTS];      /* The newest view on each disk. Everybody knows the first. */
 byte sealed[HOSTS];      /* And the last move that it has a seal for. */
+short early;        /* Those whose seal is from an earlier try at that move, which was called off. */
 byte unaware = HOSTS;
 byte newest;
 short holders, silent;
@@ -48,9 +49,11 @@ inline move() {
     :: !IN(seated[newest], host) || host == missing
     :: else ->
        sealed[host] = newest;
+       early = early & ~(1 << host);
        if
        :: count < 3 -> count++; stored[host] = newest
        :: skip
+       :: host == newcomer -> early = early | (1 << host)
        fi
     fi
   }
@@ -114,10 +117,11 @@ init {
   atomic {
     select(view : 0 .. newest);
     for (host : 0 .. HOSTS - 1) {
-      named[host] = (sealed[host] > view && stored[host] <= view -> seated[sealed[host] - 1] | seated[sealed[host]] : 0);
+      /* The try that was called off has opened with the old seats, so to those it seems settled. */
+      named[host] = (sealed[host] - IN(early, host) > view && stored[host] <= view -> seated[sealed[host] - 1] | seated[sealed[host]] : 0);
       sealed[host] = 0
     }
-    unaware = 0;
+    unaware = 0; early = 0;
     /* States that differ only in the other views are alike from here on. */
     for (host : 0 .. MOVES) { seated[host] = (host == view || host == newest -> seated[host] : 0) }
     for (host : 0 .. HOSTS - 1) { stored[host] = (stored[host] > view -> newest : 0) }

@@ -222,9 +222,9 @@ void Keeper::take_seat(ShardId id, KeptShard& kept) {
   kept.shelf.recover(mark);
 }
 
+// A record that it has got since, such as a farewell, takes nothing away from that seal.
 bool Keeper::prepared(const KeptShard& kept) {
-  return kept.seated_by > kept.shelf.recorded().generation && kept.seats_before == kept.recalled_from.seats &&
-         knows_start(kept);
+  return kept.seated_by != Generation{} && kept.seats_before == kept.recalled_from.seats && knows_start(kept);
 }
 
 bool Keeper::intact(const KeptShard& kept) const {

@@ -12,7 +12,17 @@ constexpr std::size_t urgent_window = 512;
 constexpr std::size_t background_window = 128;
 constexpr std::size_t crowded_window = 48;
 
+std::size_t copies_on(unsigned seats) { return static_cast<std::size_t>(std::popcount(seats)); }
+
 }  // namespace
+
+std::uint8_t Mending::counted(const Chosen& chosen) const {
+  return static_cast<std::uint8_t>(~(chosen.confirmed ? 0U : discounted_));
+}
+
+bool Mending::needless(const Chosen& chosen) const {
+  return copies_on(chosen.holders & counted(chosen)) >= quorum;
+}
 
 // Slow copies mean full queues, in which the tenants' pages stand too.
 std::size_t Mending::window() const {
@@ -67,7 +77,8 @@ void Mending::advance(std::uint8_t targets, std::size_t shares) {
     const Chosen& chosen = waiting_.front();
     const PageVersion subject{chosen.page, chosen.version};
     const std::size_t source = seat_of(seats_, context_.self.node).value_or(0);
-    fetch(subject, active_[subject] = {chosen.holders, context_.now, Time{}, source, chosen.holders != 0});
+    fetch(subject, active_[subject] = {chosen.holders, context_.now, Time{}, source, chosen.holders != 0,
+                                       counted(chosen)});
   }
 }
 
@@ -106,9 +117,11 @@ void Mending::on(Peer from, const msg::Fetched& fetched) {
     return;
   }
   if (!source) former_keeper_ = from.node;
-  auto copies = static_cast<std::size_t>(std::popcount(active.holders));
+  auto copies = copies_on(active.holders & active.counted);
   for (std::size_t seat = 0; seat < keeper_count && (copies < quorum || active.late); ++seat) {
-    if (((targets_ & ~active.holders) >> seat & 1U) == 0 || !links_.can_keep(seats_[seat].node)) continue;
+    if (((targets_ & active.counted & ~active.holders) >> seat & 1U) == 0 ||
+        !links_.can_keep(seats_[seat].node))
+      continue;
     links_.post(seats_[seat].node, msg::Mend{generation_, fetched.page, fetched.version, fetched.body});
     ++copies;
   }
@@ -119,7 +132,7 @@ void Mending::on(Peer from, const msg::Mended& mended) {
   const auto seat = seat_of(seats_, from.node);
   if (entry == active_.end() || !seat || mended.generation != generation_) return;
   entry->second.holders |= static_cast<std::uint8_t>(1U << *seat);
-  if (static_cast<std::size_t>(std::popcount(entry->second.holders)) < quorum) return;
+  if (copies_on(entry->second.holders & entry->second.counted) < quorum) return;
   ++context_.counters.pages_mended;
   usual_wait_ += (context_.now - entry->second.began - usual_wait_) / 16;
   finish(entry);

@@ -21,6 +21,10 @@ class Mending {
       : context_(context), links_(links), generation_(generation), seats_(seats), pace_(pace) {}
 
   void add(const Chosen& chosen);
+  /// That seat's copy of an unconfirmed version is not one of the three.
+  void discount(std::size_t seat) { discounted_ = static_cast<std::uint8_t>(1U << seat); }
+  /// It is on three keepers already.
+  [[nodiscard]] bool needless(const Chosen& chosen) const;
   /// Copies to the seats in `targets`. Each share allows one window of copies to be under way.
   void advance(std::uint8_t targets, std::size_t shares);
   void on(Peer from, const msg::Fetched& fetched);
@@ -39,10 +43,12 @@ class Mending {
     Time began{};
     Time asked_at{};
     std::size_t source = 0;
-    bool held = false;  ///< By some keeper, when it was added.
-    bool late = false;  ///< Some disk may be slow, so every keeper is sent a copy.
+    bool held = false;         ///< By some keeper, when it was added.
+    std::uint8_t counted = 0;  ///< The seats whose copies count.
+    bool late = false;         ///< Some disk may be slow, so every keeper is sent a copy.
   };
 
+  [[nodiscard]] std::uint8_t counted(const Chosen& chosen) const;
   [[nodiscard]] std::size_t window() const;
   [[nodiscard]] Duration patience(const Active& active) const;
   void fetch(const PageVersion& subject, Active& active);
@@ -55,6 +61,7 @@ class Mending {
   Pace pace_;
   Duration usual_wait_{};  ///< For one copy.
   std::uint8_t targets_ = 0;
+  std::uint8_t discounted_ = 0;
   std::deque<Chosen> waiting_;
   std::map<PageVersion, Active> active_;
   std::size_t held_ = 0;

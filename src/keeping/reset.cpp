@@ -9,7 +9,8 @@
 namespace fdsm {
 
 Reset::Reset(Context& context, Links& links, Directory& directory, Finder& finder, ShardId shard,
-             Generation generation, std::optional<Replacement> replacement, bool gathers, Duration rush)
+             Generation generation, std::optional<Replacement> replacement, bool gathers, Duration rush,
+             Setbacks& setbacks)
     : context_(context),
       links_(links),
       directory_(directory),
@@ -24,6 +25,7 @@ Reset::Reset(Context& context, Links& links, Directory& directory, Finder& finde
       replacement_(replacement),
       gathers_(gathers),
       rush_(rush),
+      setbacks_(setbacks),
       wanted_(base_.rewind) {
   for (const Seat& seat : base_.seats) members_.push_back({.peer = {seat.node}});
   if (replacement) members_.push_back({.peer = {replacement->by}});
@@ -72,8 +74,11 @@ void Reset::remind() {
   // The outgoing keeper would take silence for this steward's death, and start a rival reset.
   if (outgoing_ && phase_ != Phase::open && !first) links_.post(*outgoing_, recall());
   // Its disk may be the third that works.
-  if (outgoing_ && phase_ != Phase::open && !first && long_wait && left_.counts && !left_.sealed)
+  const bool voting = phase_ == Phase::sealing || phase_ == Phase::accepting;
+  if (outgoing_ && voting && !first && long_wait && left_.counts && !left_.sealed) {
     links_.post(*outgoing_, seal_for(left_));
+    slow_to_seal_ = slow_to_seal_ || phase_ == Phase::sealing;
+  }
   if (const auto seat = newcomer()) links_.post(members_[*seat].recalled.seats_before[*seat].node, recall());
   for (const Member& member : members_) {
     const NodeId node = member.peer.node;
@@ -166,17 +171,21 @@ bool Reset::waited_for_stragglers(Duration at_least) {
   return context_.now >= until;
 }
 
-// Two keepers have died in the middle of a replacement. The other two make a quorum of the new set with the
-// newcomer, and one of the old set with the keeper that it replaced, so it does not matter which is in force.
+// Two keepers have died or restarted in the middle of a replacement. The other two make a quorum of the new
+// set with the newcomer, and one of the old set with the keeper that it replaced, so it does not matter which
+// is in force.
 std::optional<std::size_t> Reset::newcomer() const {
   if (phase_ != Phase::recalling) return std::nullopt;
   std::optional<std::size_t> found;
   std::size_t counting = 0;
   bool awaits_the_absent = false;
+  bool all_answered = true;
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     const Member& member = members_[seat];
     if (!links_.can_keep(member.peer.node)) {
       awaits_the_absent = awaits_the_absent || !context_.host(member.peer.node).lost;
+    } else if (!member.answered()) {
+      all_answered = false;
     } else if (member.counts) {
       ++counting;
     } else if (member.recalled.seated_by != Generation{} &&
@@ -184,7 +193,14 @@ std::optional<std::size_t> Reset::newcomer() const {
       found = seat;
     }
   }
-  return counting == quorum - 1 && awaits_the_absent ? found : std::nullopt;
+  // With all five at hand, a cold start can find what such a quorum has missed. But it ends the job's
+  // attempt.
+  const bool spares_cold_start = all_answered && setbacks_.incomplete != base_.seats;
+  return counting == quorum - 1 && (awaits_the_absent || spares_cold_start) ? found : std::nullopt;
+}
+
+bool Reset::awaits_voucher() const {
+  return newcomer() && context_.now - phase_began_ < context_.lease_over(2);
 }
 
 // A keeper that has left may lose its disk or get an old one back at any time, and is not one of the shard's
@@ -263,7 +279,7 @@ void Reset::try_sealing() {
   cold_ = static_cast<std::size_t>(std::ranges::count_if(members_, usable)) < quorum;
   if (cold_) look_for_lost_disks();
   if (!enough(drained)) return;
-  if (cold_ && !still_its_keepers()) return;
+  if (cold_ && (!still_its_keepers() || awaits_voucher())) return;
   const bool all_heard = std::ranges::all_of(members_, [&](const Member& member) {
     return member.answered() || !links_.can_keep(member.peer.node);
   });
@@ -402,6 +418,7 @@ void Reset::try_choosing() {
   const std::vector<Chosen> versions =
       choose_versions(context_.layout, context_.era, reports, wanted_, view_.rewind, memories);
   if (joint_ && !cold_ && !complete(reports, versions)) {
+    setbacks_.incomplete = base_.seats;
     phase_ = Phase::abandoned;
     return;
   }
@@ -423,11 +440,13 @@ void Reset::try_choosing() {
   // its leaving must not cost a copy even for a moment. Nor may a keeper that the quorum needs count before
   // the copies are made.
   mending_.emplace(context_, links_, view_.generation, view_.seats, Mending::Pace::urgent);
+  // The record has keepers drop the versions before it, and may then be withdrawn.
+  if (outgoing_ && left_.counts) mending_->discount(replacement_->seat);
   for (const Chosen& chosen : versions) {
     INVARIANT(chosen.version.generation < view_.generation,
               "a reset chose a version that is not older than itself");
     append(record_.versions, chosen.page, chosen.version);
-    if (static_cast<std::size_t>(std::popcount(chosen.holders)) >= quorum) continue;
+    if (mending_->needless(chosen)) continue;
     if (chosen.holders == 0 || (chosen.confirmed && !(leaver_works || cold_ || joint_))) {
       thin_.push_back(chosen);
     } else {
@@ -460,7 +479,10 @@ void Reset::call_off_replacement() {
   try_choosing();
 }
 
+// Disks that have sealed again since a withdrawal were only slow, and a second one might be followed by any
+// number.
 bool Reset::only_old_set_can_accept() {
+  if (slow_to_seal_ || setbacks_.withdrawn == base_.seats) return false;
   const auto votes = std::ranges::count_if(members_, [](const Member& m) { return m.counts && m.accepted; });
   return outgoing_ && std::cmp_equal(votes, quorum - 1) && waited_for_stragglers(context_.lease_over(2)) &&
          left_.sealed && links_.can_keep(*outgoing_) && !links_.superseded(left_.peer);
@@ -474,6 +496,7 @@ void Reset::withdraw_record() {
   old_set.steward = context_.self;
   old_set.rewind = view_.rewind;
   old_set.opened = false;
+  setbacks_.withdrawn = base_.seats;
   phase_ = Phase::abandoned;
   directory_.learn(shard_, old_set);
 }

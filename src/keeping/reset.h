@@ -9,13 +9,20 @@
 
 namespace fdsm {
 
+/// What a steward's earlier resets of a shard have tried in vain. Each holds until a seat moves.
+struct Setbacks {
+  Seats withdrawn{};   ///< It has withdrawn a record that would have changed these seats.
+  Seats incomplete{};  ///< With these, a quorum that rested on a newcomer did not find every version.
+};
+
 class Reset {
  public:
   enum class Phase : std::uint8_t { recalling, sealing, mending, accepting, open, abandoned };
 
   /// Copying in the background begins once the shard has been open for `rush`.
   Reset(Context& context, Links& links, Directory& directory, Finder& finder, ShardId shard,
-        Generation generation, std::optional<Replacement> replacement, bool gathers, Duration rush);
+        Generation generation, std::optional<Replacement> replacement, bool gathers, Duration rush,
+        Setbacks& setbacks);
 
   void on(Peer from, const msg::Recalled& recalled);
   void on(Peer from, msg::Sealed sealed);
@@ -79,6 +86,8 @@ class Reset {
   [[nodiscard]] bool only_old_set_has_sealed() const;
   /// The seat of a keeper whose replacement may or may not have opened, if it would complete a quorum.
   [[nodiscard]] std::optional<std::size_t> newcomer() const;
+  /// The keeper whose seat that one took may yet vouch for it, and so make a cold start needless.
+  [[nodiscard]] bool awaits_voucher() const;
   /// In a cold start: these are the shard's keepers, and not a set that was replaced long ago.
   [[nodiscard]] bool still_its_keepers();
   /// In a cold start: all have answered, and too few have their disks.
@@ -99,7 +108,7 @@ class Reset {
   [[nodiscard]] bool return_to_recorded_seats();
   void try_choosing();
   void call_off_replacement();
-  /// For half a lease the record has lacked one vote, and the outgoing keeper's disk works.
+  /// For half a lease the record has lacked one vote, and the outgoing keeper's disk has synced since.
   [[nodiscard]] bool only_old_set_can_accept();
   void withdraw_record();
   void open();
@@ -121,12 +130,14 @@ class Reset {
   std::optional<Replacement> replacement_;
   const bool gathers_;  ///< As in msg::Recall.
   const Duration rush_;
+  Setbacks& setbacks_;
   std::optional<NodeId> outgoing_;
   std::optional<NodeId> slow_newcomer_;
   Member left_;                  ///< The outgoing keeper as it answered the recall, if it did.
   std::vector<Member> members_;  ///< By seat, and until sealing the replacement after them.
   Phase phase_ = Phase::recalling;
   bool cold_ = false;
+  bool slow_to_seal_ = false;  ///< The outgoing keeper was asked to, so its seal is no newer than the record.
   std::optional<msg::Awaiting> obstacle_;
   Peer vouched_;           ///< The newcomer, once the keeper whose seat it took has promised too.
   bool joint_ = false;     ///< The quorum rests on that.

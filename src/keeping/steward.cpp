@@ -291,7 +291,8 @@ void Steward::start(ShardId shard, const KeptShard& kept, Watch& watch, std::opt
   const Duration lease = context_.settings.lease;
   const Duration rush = crowded && context_.now - watch.view_since > 3 * lease ? lease : Duration{};
   watch.reset = std::make_unique<Reset>(context_, links_, directory_, finder_, shard,
-                                        generation_after(highest, context_.self), change, crowded, rush);
+                                        generation_after(highest, context_.self), change, crowded, rush,
+                                        watch.setbacks);
   watch.seating = false;
   watch.started_at = context_.now;
   watch.versions = versions_in(shard, kept);

@@ -49,6 +49,7 @@ class Steward {
     Time started_at{};                ///< Of `reset`,
     std::size_t versions = 0;         ///< and about how many it goes through.
     std::map<NodeId, int> call_offs;  ///< As in Replacement, since a seat last moved.
+    Setbacks setbacks;
     Generation highest_refusal{};
     Time rival_heard_at{};         ///< By the keepers that refused.
     std::unique_ptr<Reset> reset;  ///< Stays while its generation is open.

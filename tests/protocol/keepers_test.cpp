@@ -296,6 +296,30 @@ TEST(Keepers, TwoThatDieDuringAReplacementNeedNoOperator) {
   }
 }
 
+// Only the steward has the record. It spreads the view, and then loses its disk as another keeper restarts.
+TEST(Keepers, AllFiveStartAShardWhoseNewcomerCannotCompleteAQuorum) {
+  Story story{8};
+  const std::vector<NodeId> keepers = story.keepers();
+  ASSERT_TRUE(story.write(keepers[0], 7));
+  bool proposed = false;
+  story.lose([&](NodeId, NodeId, const Batch& batch) {
+    proposed = proposed || carries<msg::Accept>(batch);
+    return carries<msg::Accept>(batch) || (proposed && carries<msg::Seal>(batch));
+  });
+  story.cluster().retire(keepers[4]);
+  ASSERT_TRUE(story.wait_until([&] { return proposed; }, 10s));
+  story.wait(10ms);
+  story.host(keepers[0]).crash();
+  story.host(keepers[0]).start();
+  story.wait(3s);
+  story.destroy(keepers[0]);
+  story.host(keepers[3]).crash();
+  story.lose_nothing();
+  for (const NodeId node : {keepers[0], keepers[3]}) story.host(node).start();
+  EXPECT_EQ(story.read(keepers[1], 10s), 7U);
+  EXPECT_TRUE(story.becomes_whole(keepers[1]));
+}
+
 // The keeper that was to leave and two others could be serving the old set, beyond a partition.
 TEST(Keepers, NewcomerThatNoOpeningReachedCountsOnlyTogetherWithTheOneThatItReplaced) {
   Story story{10};
@@ -362,6 +386,20 @@ TEST(Keepers, ThreeServeWithoutLongBreaksWhileTheOnlySparesSeal) {
     story.wait(100ms);
   }
   EXPECT_TRUE(story.becomes_whole(keepers[0]));
+}
+
+// Each survey tells a node without a seat that it may drop what it has of the shard.
+TEST(Keepers, ASlowNewcomerIsSeatedAlthoughItKeepsAskingHowTheClusterIs) {
+  Story story{6};
+  const std::vector<NodeId> keepers = story.keepers();
+  const NodeId newcomer = story.bystanders()[0];
+  ASSERT_TRUE(story.write(keepers[0], 7));
+  story.host(newcomer).disk().latency = 2 * Story::lease;
+  story.cluster().retire(keepers[4]);
+  for (const Time end = story.now() + 20s; story.now() < end && story.keepers() == keepers; story.wait(50ms))
+    story.survey(newcomer);
+  EXPECT_NE(story.keepers(), keepers);
+  EXPECT_EQ(story.read(keepers[0]), 7U);
 }
 
 TEST(Keepers, OneThatHasJustSaidThatItsDiskHasFailedIsNoCopy) {

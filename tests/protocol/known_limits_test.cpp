@@ -146,10 +146,58 @@ TEST(KnownLimits, ARetirementEndsAlthoughThreeDisksAreSlow) {
   for (const NodeId slow : std::span{keepers}.last(3)) story.host(slow).disk().latency = 2 * Story::lease;
   story.cluster().retire(keepers[4]);
   story.wait(30s);
-  KNOWN_ISSUE("slow-disks-withdraw-for-ever", story.becomes_whole(keepers[1]));
+  EXPECT_TRUE(story.becomes_whole(keepers[1]));
   for (const NodeId keeper : keepers) story.host(keeper).disk().latency = 1ms;
   EXPECT_TRUE(story.becomes_whole(keepers[1]));
   EXPECT_EQ(story.read(keepers[1], 10s), 7U);
+}
+
+TEST(KnownLimits, DisksThatWereSlowToSealAreAwaitedForTheRecordToo) {
+  Story story{6};
+  const std::vector<NodeId> keepers = story.keepers();
+  ASSERT_TRUE(story.write(keepers[1], 7));
+  story.wait(1s);
+  for (const NodeId slow : std::span{keepers}.last(3)) story.host(slow).disk().latency = 2 * Story::lease;
+  int records = 0;
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    records += to == keepers[1] && carries<msg::Accept>(batch) ? 1 : 0;
+    return false;
+  });
+  story.cluster().retire(keepers[4]);
+  EXPECT_TRUE(story.wait_until([&] { return story.keepers() != keepers; }, 60s));
+  story.lose_nothing();
+  EXPECT_EQ(records, 1);
+}
+
+TEST(KnownLimits, ARetirementEndsAlthoughTwoAreLateWithEveryRecord) {
+  Story story{6};
+  const std::vector<NodeId> keepers = story.keepers();
+  ASSERT_TRUE(story.write(keepers[1], 7));
+  story.wait(1s);
+  Time sealed_at{};
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    if (to == keepers[2] && carries<msg::Seal>(batch)) sealed_at = story.now();
+    return (from == keepers[2] || from == keepers[3]) && carries<msg::Accepted>(batch) &&
+           story.now() < sealed_at + Story::lease * 2 / 3;
+  });
+  story.cluster().retire(keepers[4]);
+  EXPECT_TRUE(story.wait_until([&] { return story.keepers() != keepers; }, 30s));
+  story.lose_nothing();
+  EXPECT_EQ(story.read(keepers[1], 10s), 7U);
+}
+
+TEST(KnownLimits, ARetirementEndsAlthoughTwoThatStayAreFarSlowerThanTheLeaver) {
+  Story story{6};
+  const std::vector<NodeId> keepers = story.keepers();
+  ASSERT_TRUE(story.write(keepers[1], 7));
+  story.wait(1s);
+  for (const NodeId slow : {keepers[2], keepers[3]}) story.host(slow).disk().latency = 2 * Story::lease;
+  story.cluster().retire(keepers[4]);
+  KNOWN_ISSUE("slow-stayers-hold-retirement",
+              story.wait_until([&] { return story.keepers() != keepers; }, 60s));
+  EXPECT_TRUE(story.write(keepers[1], 8));
+  for (const NodeId keeper : keepers) story.host(keeper).disk().latency = 1ms;
+  EXPECT_TRUE(story.becomes_whole(keepers[1]));
 }
 
 /// The steward, a keeper and the newcomer are cut off from the other three as that message goes out. Gives

@@ -351,6 +351,40 @@ TEST(KnownWaits, AlsoIfTheDisksHangOnlyOnceTheyHaveSealed) {
   EXPECT_TRUE(serves_through_replacement<msg::Accept>());
 }
 
+// The record chooses a save that only those two have, and makes the others drop the acknowledged one.
+TEST(KnownWaits, AWithdrawnRecordLeavesNoPageToTheNewcomer) {
+  Story story{7};
+  const std::vector<NodeId> keepers = story.keepers();
+  const NodeId newcomer = story.bystanders()[0];
+  const NodeId writing = story.bystanders()[1];
+  const std::set holders{keepers[3], keepers[4]};
+  Process& writer = story.map(writing);
+  ASSERT_TRUE(story.write(writing, 7));
+  story.wait(1s);
+  bool proposed = false;
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    if (holders.contains(to) && carries<msg::Accept>(batch)) {
+      story.host(to).disk().latency = 60s;
+      proposed = true;
+    }
+    return !proposed && carries<msg::Save>(batch) && !holders.contains(to);
+  });
+  ASSERT_TRUE(story.store(writer, 8));
+  ASSERT_EQ(story.outcome(writer.call(call::Sync{}), 1s), std::nullopt);
+  story.cluster().retire(keepers[0]);
+  story.wait(100ms);
+  story.destroy(writing);
+  ASSERT_TRUE(story.wait_until([&] { return proposed; }, 20s));
+  const Generation before = story.view().generation;
+  story.wait(Story::lease / 3);
+  story.fabric().isolate({newcomer});
+  ASSERT_TRUE(story.wait_until([&] { return story.view().generation != before; }, 20s));
+  story.lose_nothing();
+  ASSERT_EQ(story.keepers(), keepers);
+  for (const NodeId node : {keepers[3], keepers[4], newcomer}) story.destroy(node);
+  EXPECT_EQ(story.read(keepers[1], 60s), 8U);
+}
+
 TEST(KnownWaits, AReaderThatDiedInTheQueueBehindAnotherCostsNoSecondFailure) {
   Story story{9};
   const std::vector<NodeId> hosts = story.bystanders();

@@ -126,7 +126,7 @@ TEST(Spares, OneThatWasMissedDoesNotHoldUpKeepersThatFollowIt) {
   }
 }
 
-// The newcomer does not count yet, so the next reset needs all five, and that ends any attempt.
+// The newcomer does not count yet, and a reset that needed all five would end any attempt.
 TEST(Spares, TwoThatRestartDuringAReplacementEndNoAttempt) {
   SpareStory story;
   const std::vector<NodeId> keepers = story.keepers();
@@ -146,7 +146,8 @@ TEST(Spares, TwoThatRestartDuringAReplacementEndNoAttempt) {
   story.wait(10ms);
   story.lose_nothing();
   ASSERT_TRUE(story.becomes_whole(keepers[0]));
-  KNOWN_ISSUE("spares-restart-within-replacement", !story.ranks[0]->fenced());
+  EXPECT_FALSE(story.ranks[0]->fenced());
+  EXPECT_EQ(story.load(*story.ranks[0]), 7U);
 }
 
 }  // namespace

@@ -9,7 +9,7 @@
 - **Once the record had gone out,** the shard still waited. If that has lacked one vote for half a lease and the leaver has sealed, the steward now withdraws it: only it could have opened it.
   It spreads a view of the old set with the very next generation, so that any reset which has built on the record prevails.
   That rests on two other fixes. [Stored moves](absent-keeper-vouches-for-backups.md) keep the withdrawn record from opening after a power cut, and [the leaver](leaver-counts-for-both-sets.md) counts for only one set.
-  A page still waits if its last save was never acknowledged, and was copied only to the disks that hang.
+  It [does so once](slow-disks-and-idle-keepers.md), and [leaves no page to the newcomer](withdrawn-record-strands-page.md).
 - **Test:** `KnownWaits.ARetiredKeeper*` and the next, and the planted bugs `replacement-awaits-hung-disks` and `record-awaits-hung-disks`.
 
 ## Two crashes that are found in turn
