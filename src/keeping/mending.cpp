@@ -87,6 +87,13 @@ void Mending::fetch(const PageVersion& subject, Active& active) {
   // A keeper that was replaced while it was away keeps its pages until they have been copied.
   if (active.holders == 0 && active.late) {
     if (former_keeper_) links_.post(*former_keeper_, msg::Fetch{subject.page, subject.version, true});
+    if (!std::exchange(asked_all_, true)) {
+      for (std::size_t index = 0; index < context_.hosts.size(); ++index) {
+        const auto node = static_cast<NodeId>(index);
+        if (!context_.host(node).lost && !seat_of(seats_, node))
+          links_.post(node, msg::Fetch{subject.page, subject.version, true});
+      }
+    }
     links_.post(static_cast<NodeId>(context_.random() % context_.hosts.size()),
                 msg::Fetch{subject.page, subject.version, true});
   }

@@ -66,6 +66,7 @@ class Mending {
   std::map<PageVersion, Active> active_;
   std::size_t held_ = 0;
   bool lost_a_source_ = false;
+  bool asked_all_ = false;  ///< For one version that no keeper has.
   Time checked_at_{};
   std::optional<NodeId> former_keeper_;  ///< The last node without a seat that had a version.
 };

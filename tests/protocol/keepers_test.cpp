@@ -402,6 +402,26 @@ TEST(Keepers, ASlowNewcomerIsSeatedAlthoughItKeepsAskingHowTheClusterIs) {
   EXPECT_EQ(story.read(keepers[0]), 7U);
 }
 
+TEST(Keepers, AFormerOneWithTheLastCopyIsFoundAtOnceAmongManyHosts) {
+  Story story{120};
+  const std::vector<NodeId> keepers = story.keepers();
+  story.write_only_to({keepers[2], keepers[3], keepers[4]}, 7);
+  ASSERT_EQ(story.read(keepers[0], 2 * Story::bound), 7U);
+  story.wait(1s);
+  story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Mend>(batch); });
+  story.host(keepers[4]).crash();
+  ASSERT_TRUE(story.wait_until([&] { return story.keepers() != keepers; }, 30s));
+  story.host(keepers[4]).start();
+  for (const NodeId node : {keepers[2], keepers[3]}) {
+    story.destroy(node);
+    story.cluster().declare_lost(node);
+  }
+  story.lose_nothing();
+  const Generation before = story.view().generation;
+  ASSERT_TRUE(story.wait_until([&] { return story.view().generation != before; }, 30s));
+  EXPECT_EQ(story.read(keepers[1], Story::bound), 7U);
+}
+
 TEST(Keepers, OneThatHasJustSaidThatItsDiskHasFailedIsNoCopy) {
   Story story{6};
   const NodeId keeper = story.keepers()[2];
