@@ -48,7 +48,7 @@ struct KeptShard {
   Seats seats_before{};
   std::uint64_t offer_ticket = 0;    ///< Of the seal that prepared it for that seat.
   std::uint64_t seats_ticket = 0;    ///< Of its first record with the present seats.
-  std::uint64_t opening_ticket = 0;  ///< Of the seal which says that the last move is over.
+  std::uint64_t opening_ticket = 0;  ///< Of the seal which says that it has opened since the last move.
   Time promised_at{};
   Time recall_heard_at{};
   Time next_vacate{};

@@ -20,12 +20,11 @@ void Keeper::note_opening(ShardId id, KeptShard& kept) {
   if (!keeping_) return;
   const bool first = std::exchange(moves.opened, kept.shelf.recorded().generation) == Generation{};
   const bool settles = !moves.movers.empty() && moves.last <= moves.opened;
-  if (settles) {
-    moves.movers.clear();
-    kept.opening_ticket = ticket_;
-    sync_due_ = context_.now;
-  }
-  if (first || settles) store_seal(id, kept);
+  if (settles) moves.movers.clear();
+  if (!first && !settles) return;
+  store_seal(id, kept);
+  kept.opening_ticket = ticket_;
+  sync_due_ = context_.now;
 }
 
 Moves Keeper::moves(ShardId shard) const {

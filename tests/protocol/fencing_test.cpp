@@ -150,13 +150,12 @@ TEST(StoppedClock, NorDoesOneThatLeapsALittleAgainAndAgain) {
   EXPECT_TRUE(reader.alive());
 }
 
-// No lease is renewed between the two, so they count as two standstills would.
-TEST(StoppedClock, NorDoTwoSmallLeapsInQuickSuccession) {
-  Story story{8};
+bool readers_outlive_two_quick_leaps(std::uint64_t seed) {
+  Story story{8, seed};
   std::vector<Process*> readers;
   for (Machine& machine : story.cluster().machines()) {
     machine.may_misjudge_clock = true;
-    ASSERT_EQ(story.load(*readers.emplace_back(&story.map(machine.id()))), 0U);
+    EXPECT_EQ(story.load(*readers.emplace_back(&story.map(machine.id()))), 0U);
   }
   Machine& leaper = story.host(story.keepers()[1]);
   story.wait(Story::lease);
@@ -167,7 +166,14 @@ TEST(StoppedClock, NorDoTwoSmallLeapsInQuickSuccession) {
     story.wait(Story::lease / 4);
   }
   story.wait(Story::lease);
-  KNOWN_ISSUE("quick-small-leaps-add-up", std::ranges::all_of(readers, &Process::alive));
+  return std::ranges::all_of(readers, &Process::alive);
+}
+
+// If no lease is renewed between the two, they count as two standstills would.
+TEST(StoppedClock, NorDoTwoSmallLeapsInQuickSuccession) {
+  bool alive = true;
+  for (std::uint64_t seed = 1; alive && seed <= 30; ++seed) alive = readers_outlive_two_quick_leaps(seed);
+  KNOWN_ISSUE("quick-small-leaps-add-up", alive);
 }
 
 TEST(StoppedClock, KeepersThatWerePausedMeanwhileStillShowIt) {

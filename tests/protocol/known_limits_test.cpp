@@ -132,10 +132,9 @@ bool new_cluster_starts_without_a_machine(bool written, std::uint64_t seed) {
 
 TEST(KnownLimits, AShardThatWasNeverWrittenStartsWithoutAMachineToo) {
   // A crash keeps unsynced writes by chance, and all five keepers must lose theirs.
-  std::uint64_t seed = 1;
-  while (seed < 300 && new_cluster_starts_without_a_machine(false, seed)) ++seed;
-  EXPECT_TRUE(new_cluster_starts_without_a_machine(true, seed));
-  KNOWN_ISSUE("unsynced-opening-blocks-start", new_cluster_starts_without_a_machine(false, seed));
+  for (std::uint64_t seed = 1; seed < 300; ++seed)
+    ASSERT_TRUE(new_cluster_starts_without_a_machine(false, seed)) << seed;
+  EXPECT_TRUE(new_cluster_starts_without_a_machine(true, 1));
 }
 
 TEST(KnownLimits, ARetirementEndsAlthoughThreeDisksAreSlow) {

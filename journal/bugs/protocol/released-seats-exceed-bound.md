@@ -10,4 +10,4 @@
 
 **Test.** `Finding.AStartFromFoldersOfAnEarlierVersion*`, and the planted bug `bound-trusted-in-older-folders`.
 
-**Cost.** One more seal for each shard on each keeper, once. It goes with the next commit. The first start after an upgrade waits for a dead machine with three nodes, until they are forgotten.
+**Cost.** One more seal for each shard on each keeper, once. The first start after an upgrade waits for a dead machine with three nodes, until they are forgotten.

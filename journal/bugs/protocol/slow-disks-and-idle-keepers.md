@@ -34,9 +34,11 @@ A survey, such as `fdsm status` makes, told the unseated newcomer to drop the sh
 
 **Cause.** Since 6845e1a3, a start passes over a machine only if [a keeper has stored an opening](released-seats-exceed-bound.md). `Keeper::note_opening` leaves the first to the next commit, which an idle keeper never makes.
 
-**Test.** `KnownLimits.AShardThatWasNeverWrittenStartsWithoutAMachineToo` (`unsynced-opening-blocks-start`). After one write, the same start succeeds.
+**Fix.** The first opening is synced at once, and before the shard is called whole.
 
-**To try.** Set `sync_due_` and `opening_ticket` for the first opening too.
+**Test.** `KnownLimits.AShardThatWasNeverWrittenStartsWithoutAMachineToo`.
+
+**Cost.** One more sync on each keeper of a new cluster. Requests do not wait for it.
 
 ## Two slow disks that stay
 
