@@ -44,9 +44,9 @@ void FakeDisk::put_record(ShardId shard, const Record& record) {
   if (!reached_) machine_.cluster().witness().recorded(machine_.id(), shard, record);
 }
 
-void FakeDisk::put_handovers(std::uint32_t count) {
-  machine_.trace("disk handovers {}", count);
-  log_.emplace_back(Handovers{count});
+void FakeDisk::put_handovers(const std::vector<NodeId>& hosts) {
+  machine_.trace("disk handovers {}", hosts.size());
+  log_.emplace_back(Handovers{hosts});
   machine_.later(latency, [this, entries = log_.size()] {
     if (!failed_ && !full_) make_durable(entries);
   });
@@ -169,7 +169,7 @@ Recovered FakeDisk::recover() {
     } else if (const auto* accept = std::get_if<Accept>(&entry)) {
       shards[accept->shard].record = accept->record;
     } else if (const auto* handovers = std::get_if<Handovers>(&entry)) {
-      recovered.handovers = handovers->count;
+      recovered.handovers = handovers->hosts;
     }
   }
   for (auto& [id, shard] : shards) {

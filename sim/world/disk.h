@@ -31,7 +31,7 @@ class FakeDisk final : public Disk {
     Record record;
   };
   struct Handovers {
-    std::uint32_t count;
+    std::vector<NodeId> hosts;
   };
   using Entry = std::variant<Put, Erase, Seal, Accept, Handovers>;
 
@@ -49,7 +49,7 @@ class FakeDisk final : public Disk {
   void put_seal(ShardId shard, Generation sealed, const Era& era, const Starts& starts,
                 const Moves& moves) override;
   void put_record(ShardId shard, const Record& record) override;
-  void put_handovers(std::uint32_t count) override;
+  void put_handovers(const std::vector<NodeId>& hosts) override;
   void commit(std::uint64_t ticket) override;
   void load(std::uint64_t token, Handle handle) override;
 

@@ -150,7 +150,7 @@ struct Recovered {
   bool first_start = false;
   std::vector<StoredShard> shards;
   std::vector<StoredVersion> versions;
-  std::optional<std::uint32_t> handovers;  ///< As last put.
+  std::optional<std::vector<NodeId>> handovers;  ///< As last put.
 };
 
 /// What a disk has found damaged while it ran. It says so again until each is erased or replaced.
@@ -166,7 +166,7 @@ class Disk {
   /// It has found damage, and has yet to check all the rest. It works meanwhile.
   [[nodiscard]] virtual bool in_doubt() const { return false; }
   /// How many retired hosts have left all of this keeper's shards. It need not wait for a commit.
-  virtual void put_handovers(std::uint32_t /*count*/) {}
+  virtual void put_handovers(const std::vector<NodeId>& /*hosts*/) {}
   /// There is a handle for each page. It stores those whose handle is zero, and fills that in.
   virtual void put(const Extent& extent, std::span<Handle> handles) = 0;
   /// The space may be reused only once all earlier writes are durable.

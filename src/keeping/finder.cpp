@@ -70,12 +70,11 @@ bool Finder::moving(ShardId shard, NodeId node) const {
          search->second.movers.at(node) > search->second.opened;
 }
 
-std::size_t Finder::retiring(ShardId shard) const {
+bool Finder::has_left(ShardId shard, NodeId node) const {
+  if (!context_.host(node).retired) return false;
   const auto search = searches_.find(shard);
-  const std::size_t gone = std::max(search == searches_.end() ? 0 : search->second.handovers,
-                                    keeper_.remembers(shard) ? keeper_.handovers() : 0);
-  const std::size_t retired = std::ranges::count(context_.hosts, true, &Host::retired);
-  return retired - std::min(retired, gone);
+  return (search != searches_.end() && search->second.handovers.contains(node)) ||
+         (keeper_.remembers(shard) && std::ranges::binary_search(keeper_.handovers(), node));
 }
 
 // Version 0.3.0 gave a machine any number of seats, and stored no openings.
@@ -86,11 +85,9 @@ std::size_t Finder::most_seats_of(ShardId shard, std::span<const NodeId> nodes) 
 }
 
 bool Finder::canvassed(ShardId shard) const {
-  std::vector<NodeId> silent = unanswered(shard);
+  const std::vector<NodeId> silent = unanswered(shard);
   if (std::ranges::any_of(silent, [&](NodeId node) { return moving(shard, node); })) return false;
-  if (most_seats_of(shard, silent) <= spare_keepers) return true;
-  std::erase_if(silent, [&](NodeId node) { return context_.host(node).retired; });
-  return most_seats_of(shard, silent) + retiring(shard) <= spare_keepers;
+  return most_seats_of(shard, silent) <= spare_keepers;
 }
 
 bool Finder::may_be_lost(ShardId shard) const {
@@ -110,12 +107,11 @@ bool Finder::has_answered(ShardId shard, NodeId node) const {
 }
 
 std::vector<NodeId> Finder::unanswered(ShardId shard) const {
-  const bool all_handed_over = retiring(shard) == 0;
   std::vector<NodeId> nodes;
   for (std::size_t index = 0; index < context_.hosts.size(); ++index) {
     const auto node = static_cast<NodeId>(index);
     if (context_.host(node).lost || has_answered(shard, node)) continue;
-    if (!(context_.host(node).retired && all_handed_over) || moving(shard, node)) nodes.push_back(node);
+    if (!has_left(shard, node) || moving(shard, node)) nodes.push_back(node);
   }
   return nodes;
 }
@@ -182,7 +178,7 @@ void Finder::on(Peer from, const msg::Seek& seek) {
          keeper_.remembers(shard)))
       found.views.push_back({shard, view});
     if (Moves moves = keeper_.moves(shard); moves != Moves{}) found.kept.push_back({shard, std::move(moves)});
-    if (found.handovers != 0 && keeper_.remembers(shard)) found.handed_over.push_back(shard);
+    if (!found.handovers.empty() && keeper_.remembers(shard)) found.handed_over.push_back(shard);
   }
   links_.post(from.node, std::move(found));
 }
@@ -197,7 +193,7 @@ void Finder::on(Peer from, const msg::Found& found) {
   }
   for (const ShardId shard : found.handed_over) {
     if (const auto search = searches_.find(shard); search != searches_.end())
-      search->second.handovers = std::max(search->second.handovers, found.handovers);
+      search->second.handovers.insert(found.handovers.begin(), found.handovers.end());
   }
 }
 

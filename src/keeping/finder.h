@@ -48,7 +48,7 @@ class Finder {
     Reach reach = Reach::one;
     Time canvassed_since = never;
     Time ended_at{};
-    std::uint32_t handovers = 0;            ///< The most that another host has vouched for.
+    std::set<NodeId> handovers;             ///< That other hosts have vouched for.
     Generation opened{};                    ///< As in Moves, of all that have answered.
     std::map<NodeId, Generation> movers{};  ///< With the last move of each.
 
@@ -56,8 +56,8 @@ class Finder {
   };
 
   Search& search(ShardId shard, Reach reach);
-  /// How many of the retired hosts may still keep it. Nobody knows which.
-  [[nodiscard]] std::size_t retiring(ShardId shard) const;
+  /// It is retired, and is known to have left that shard for good.
+  [[nodiscard]] bool has_left(ShardId shard, NodeId node) const;
   /// It has a part in a move that nobody has seen settled.
   [[nodiscard]] bool moving(ShardId shard, NodeId node) const;
   [[nodiscard]] std::size_t most_seats_of(ShardId shard, std::span<const NodeId> nodes) const;

@@ -1,20 +1,24 @@
-// A retired host keeps pages until its seats have moved, and gets no new seat. A keeper stores how many it
+// A retired host keeps pages until its seats have moved, and gets no new seat. A keeper stores those that it
 // has seen go, so that after a power cut nobody waits for hosts that were switched off long ago.
 #include "keeping/keeper.h"
 
 namespace fdsm {
 namespace {
 
-std::uint32_t count_retired(const Context& context) {
-  return static_cast<std::uint32_t>(std::ranges::count(context.hosts, true, &Host::retired));
+std::vector<NodeId> retired_in(const Context& context) {
+  std::vector<NodeId> nodes;
+  for (std::size_t index = 0; index < context.hosts.size(); ++index) {
+    if (context.hosts[index].retired) nodes.push_back(static_cast<NodeId>(index));
+  }
+  return nodes;
 }
 
 }  // namespace
 
-// Version 0.3.0 stored no count, and took every retired host for gone.
+// Version 0.3.0 stored no list, and took every retired host for gone.
 void Keeper::recover_handovers(const Recovered& recovered) {
   stored_handovers_ = recovered.handovers;
-  handovers_ = recovered.handovers.value_or(found_shards_ ? count_retired(context_) : 0);
+  handovers_ = recovered.handovers.value_or(found_shards_ ? retired_in(context_) : std::vector<NodeId>{});
 }
 
 bool Keeper::remembers(ShardId shard) const {
@@ -34,11 +38,12 @@ void Keeper::review_handovers() {
            (serving(id) && kept.shelf.recorded().seats == seats && std::ranges::none_of(seats, retired) &&
             std::cmp_greater_equal(std::ranges::count_if(seats, able), quorum));
   };
-  const std::uint32_t retired = count_retired(context_);
-  if (retired < handovers_ || (retired > handovers_ && std::ranges::all_of(shards_, handed_over)))
-    handovers_ = retired;
-  if (std::exchange(stored_handovers_, handovers_) != handovers_)
-    context_.ports.disk.put_handovers(handovers_);
+  const std::vector<NodeId> retired = retired_in(context_);
+  std::erase_if(handovers_, [&](NodeId node) { return !std::ranges::binary_search(retired, node); });
+  if (retired != handovers_ && std::ranges::all_of(shards_, handed_over)) handovers_ = retired;
+  if (stored_handovers_ == handovers_) return;
+  stored_handovers_ = handovers_;
+  context_.ports.disk.put_handovers(handovers_);
 }
 
 }  // namespace fdsm

@@ -120,8 +120,8 @@ class Keeper {
   [[nodiscard]] bool intact(const KeptShard& kept) const;
   /// Its folder could not be read, so it does not know what it has kept.
   [[nodiscard]] bool ignorant() const { return !keeping_ && !intact_ && !found_shards_; }
-  /// How many of the retired hosts have left, for good, each shard that it `remembers`.
-  [[nodiscard]] std::uint32_t handovers() const { return handovers_; }
+  /// The retired hosts that have left, for good, each shard that it `remembers`.
+  [[nodiscard]] const std::vector<NodeId>& handovers() const { return handovers_; }
   [[nodiscard]] bool remembers(ShardId shard) const;
   [[nodiscard]] Moves moves(ShardId shard) const;
   /// Its tenants take long to recall.
@@ -206,8 +206,8 @@ class Keeper {
   const bool first_start_;
   const bool found_shards_;
   bool keeping_ = true;
-  std::uint32_t handovers_ = 0;
-  std::optional<std::uint32_t> stored_handovers_;
+  std::vector<NodeId> handovers_;  ///< In order.
+  std::optional<std::vector<NodeId>> stored_handovers_;
   std::map<ShardId, KeptShard> shards_;
   std::map<Peer, std::deque<Unconfirmed>> unconfirmed_;
   std::deque<Reply> replies_;

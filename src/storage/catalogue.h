@@ -29,7 +29,7 @@ struct PutRecord {
   std::unique_ptr<Record> record;
 };
 struct PutHandovers {
-  std::uint32_t count = 0;
+  std::vector<NodeId> hosts;
 };
 struct Commit {
   std::uint64_t ticket = 0;
@@ -95,7 +95,7 @@ class Catalogue {
   void handle(const request::SetAside& aside);
   void handle(const Seal& seal);
   void handle(const request::PutRecord& put);
-  void handle(const request::PutHandovers& put) { witness_.note_handovers(put.count); }
+  void handle(const request::PutHandovers& put) { witness_.note_handovers(put.hosts); }
   void handle(const request::Commit& commit);
   void handle(const request::Load& load);
   /// The old entry goes at the end of the round, after any load that asked for it.

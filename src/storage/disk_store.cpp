@@ -400,8 +400,8 @@ class DiskStore final : public Store {
   void put_record(ShardId shard, const Record& record) override {
     add(request::PutRecord{shard, std::make_unique<Record>(record)});
   }
-  void put_handovers(std::uint32_t count) override {
-    add(request::PutHandovers{count});
+  void put_handovers(const std::vector<NodeId>& hosts) override {
+    add(request::PutHandovers{hosts});
     submit();
   }
   void commit(std::uint64_t ticket) override {

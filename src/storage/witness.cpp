@@ -71,16 +71,29 @@ void Witness::note_running_on(std::uint64_t place) {
   attempt([&] { device_->write(sizeof note_, std::as_bytes(std::span(&place, 1))); });
 }
 
-std::optional<std::uint32_t> Witness::handovers() {
+// A list that is damaged names nobody, so a start waits for more hosts and never for fewer.
+std::optional<std::vector<NodeId>> Witness::handovers() {
   std::array<std::uint32_t, 2> words{};
   device_->read_patiently(handovers_offset, std::as_writable_bytes(std::span(words)));
   if (words == decltype(words){}) return std::nullopt;
-  return words[0] == ~words[1] ? words[0] : 0;
+  std::vector<NodeId> hosts;
+  if (words[0] != ~words[1] || words[0] == 0 || words[0] > raw(no_writer)) return hosts;
+  std::vector<std::byte> list(sizeof(std::uint64_t) + words[0] * sizeof(NodeId));
+  device_->read_patiently(handovers_offset + sizeof words, list);
+  if (!checksum_holds(list, note_.salt)) return hosts;
+  hosts.resize(words[0]);
+  std::memcpy(hosts.data(), &list[sizeof(std::uint64_t)], std::span(hosts).size_bytes());
+  return hosts;
 }
 
-void Witness::note_handovers(std::uint32_t count) {
+void Witness::note_handovers(std::span<const NodeId> hosts) {
+  const auto count = static_cast<std::uint32_t>(hosts.size());
   const std::array words{count, ~count};
-  device_->write_patiently(handovers_offset, std::as_bytes(std::span(words)), await_room_);
+  std::vector<std::byte> bytes(sizeof words + sizeof(std::uint64_t) + hosts.size_bytes());
+  std::memcpy(bytes.data(), words.data(), sizeof words);
+  std::ranges::copy(std::as_bytes(hosts), std::span(bytes).last(hosts.size_bytes()).begin());
+  stamp_checksum(std::span(bytes).subspan(sizeof words), note_.salt);
+  device_->write_patiently(handovers_offset, bytes, await_room_);
   device_->sync();
 }
 

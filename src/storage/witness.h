@@ -3,7 +3,9 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
+#include "core/types.h"
 #include "storage/device.h"
 
 namespace fdsm::storage {
@@ -31,8 +33,8 @@ class Witness {
   /// is only advice to the next start, so errors are passed over.
   [[nodiscard]] std::uint64_t running_on();
   void note_running_on(std::uint64_t place);
-  [[nodiscard]] std::optional<std::uint32_t> handovers();
-  void note_handovers(std::uint32_t count);
+  [[nodiscard]] std::optional<std::vector<NodeId>> handovers();
+  void note_handovers(std::span<const NodeId> hosts);
   /// Writes the note again if the stored one is damaged or cannot be read.
   void scrub();
   void check_name() { device_->check_name(); }
@@ -43,7 +45,7 @@ class Witness {
     std::uint64_t salt = 0;
     std::uint64_t sequence = 0;
   };
-  /// The count and its complement follow the note and the place.
+  /// The count and its complement follow the note and the place. Then come a checksum and the hosts.
   static constexpr std::uint64_t handovers_offset = sizeof(Note) + sizeof(std::uint64_t);
   static void write(Device& device, Note note, std::uint64_t owner, const AwaitRoom& await_room = {});
 

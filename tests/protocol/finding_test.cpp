@@ -445,6 +445,23 @@ TEST(Finding, HostsThatHaveHandedOverHoldUpNoStartEvenWithOneBlankDiskAndTwoHost
   EXPECT_EQ(story.read(keepers[0], 10s), 7U);
 }
 
+TEST(Finding, NorDoTheyWhileOthersAreRetiring) {
+  Story story{14};
+  const std::vector<NodeId> first = story.keepers();
+  ASSERT_TRUE(story.write(first[4], 7));
+  for (const NodeId keeper : std::span{first}.first(3)) story.cluster().retire(keeper);
+  story.wait(Story::lease);
+  ASSERT_TRUE(story.becomes_whole(first[4]));
+  story.wait(Story::lease);
+  for (const NodeId keeper : std::span{first}.first(3)) story.destroy(keeper);
+  const std::vector<NodeId> keepers = story.keepers();
+  const std::vector<NodeId> up = running(story);
+  for (const NodeId node : up) story.host(node).crash();
+  for (const NodeId keeper : std::span{keepers}.first(3)) story.cluster().retire(keeper);
+  for (const NodeId node : up) story.host(node).start();
+  EXPECT_EQ(story.read(keepers[4], 10s), 7U);
+}
+
 // Three of the shard's disks are lost, and the other two have missed the last write.
 TEST(Finding, ABlankDiskThatWasOfferedASeatDoesNotPassForTheOneThatHadAnEarlierSeat) {
   Story story{6};

@@ -220,6 +220,20 @@ TEST_F(WholePieces, AVersionThatCanNeitherBeReadNorWorkedOutIsNoCopyAndTheRestAr
   EXPECT_TRUE(unreadable(catalogue).empty());
 }
 
+TEST(Witness, ADamagedListOfHandoversNamesNobodyElse) {
+  SimulatedFolder folder;
+  const auto open = [&] { return Witness(std::make_unique<SimulatedDevice>(folder.witness), 0); };
+  EXPECT_EQ(open().handovers(), std::nullopt);
+  const std::vector hosts{NodeId{2}, NodeId{300}};
+  open().note_handovers(hosts);
+  EXPECT_EQ(open().handovers(), hosts);
+  for (std::size_t at = 32; at < 52; ++at) {
+    folder.witness.image.at(at) ^= std::byte{1};
+    EXPECT_EQ(open().handovers(), std::vector<NodeId>{}) << at;
+    folder.witness.image.at(at) ^= std::byte{1};
+  }
+}
+
 TEST_F(Rot, ADamagedWitnessIsWrittenAgain) {
   put_all();
   std::ranges::fill(folder.witness.image, std::byte{0});

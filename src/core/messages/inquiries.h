@@ -89,8 +89,8 @@ struct Found {
   };
   Time asked_at{};
   std::vector<Shard> views;
-  /// So many of the retired hosts are known to have left each of those shards for good.
-  std::uint32_t handovers = 0;
+  /// These retired hosts are known to have left each of those shards for good.
+  std::vector<NodeId> handovers;
   std::vector<ShardId> handed_over;
   struct Kept {
     ShardId shard{};
