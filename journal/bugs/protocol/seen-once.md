@@ -15,7 +15,7 @@ Each has a line in the README. None has been made to fail every time, which a te
 
 ## Stories that depend on their seed
 
-All of `protocol_test` was run with four other seeds, and 18 stories failed with at least one. So a change that only moves the simulator's random numbers can fail them.
+All of `protocol_test` was run with four other seeds, and 19 stories failed with at least one. So a change that only moves the simulator's random numbers can fail them.
 
 | stories | cause |
 | --- | --- |
@@ -24,4 +24,4 @@ All of `protocol_test` was run with four other seeds, and 18 stories failed with
 | `Keepers.ReplacementThatNoSurvivor*` | The story drops the copies that the reset must make first |
 | `OutsidersLocks.TriesAtAShard*` | One try leaves while the lease still lasts, and rightly stays until it is answered |
 | `Locks.HolderWhoseHostHearsOnlyOne*` | A second reset, of 1 ms, follows 2 s later, when the keeper that the host hears gives it up |
-| The other eleven, mostly of counts and rates | Not traced |
+| The other twelve, mostly of counts and rates. In `Cuts.ASlowBridge*` a writer was fenced, and in `SlowLink.SavesLeaveRoom*` leases lapsed | Not traced |
