@@ -176,6 +176,14 @@ Recovered FakeDisk::recover() {
     shard.shard = id;
     recovered.shards.push_back(std::move(shard));
   }
+  // Like the real store, it gives only the last copy of a version, which may have replaced a damaged one.
+  std::map<PageVersion, Handle> last;
+  for (const Handle handle : live_) {
+    const Put& put = std::get<Put>(log_[raw(handle) - 1]);
+    last[{put.page, put.version}] = handle;
+  }
+  live_.clear();
+  for (const auto& [subject, handle] : last) live_.insert(handle);
   for (const Handle handle : live_) {
     const Put& put = std::get<Put>(log_[raw(handle) - 1]);
     recovered.versions.push_back({put.page, put.version, handle});

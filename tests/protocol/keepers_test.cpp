@@ -406,8 +406,7 @@ TEST(Keepers, AFormerOneWithTheLastCopyIsFoundAtOnceAmongManyHosts) {
   Story story{120};
   const std::vector<NodeId> keepers = story.keepers();
   story.write_only_to({keepers[2], keepers[3], keepers[4]}, 7);
-  ASSERT_EQ(story.read(keepers[0], 2 * Story::bound), 7U);
-  story.wait(1s);
+  story.wait(3 * Story::lease);
   story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Mend>(batch); });
   story.host(keepers[4]).crash();
   ASSERT_TRUE(story.wait_until([&] { return story.keepers() != keepers; }, 30s));
@@ -420,6 +419,22 @@ TEST(Keepers, AFormerOneWithTheLastCopyIsFoundAtOnceAmongManyHosts) {
   const Generation before = story.view().generation;
   ASSERT_TRUE(story.wait_until([&] { return story.view().generation != before; }, 30s));
   EXPECT_EQ(story.read(keepers[1], Story::bound), 7U);
+}
+
+TEST(Keepers, ACopyThatWasRepairedOutlastsAPowerCutThatCostsTheOtherTwo) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Story story{6, seed};
+    const std::vector<NodeId> keepers = story.keepers();
+    story.write_only_to({keepers[2], keepers[3], keepers[4]}, 7);
+    story.wait(3 * Story::lease);
+    Machine& repaired = story.host(keepers[4]);
+    repaired.input().disk_spoilt({.versions = repaired.disk().rot(Story::word.page)});
+    story.wait(Story::lease);
+    for (const NodeId keeper : keepers) story.host(keeper).crash();
+    for (const NodeId keeper : {keepers[2], keepers[3]}) story.destroy(keeper);
+    for (const NodeId keeper : keepers) story.host(keeper).start();
+    EXPECT_EQ(story.read(keepers[0], 10s), 7U) << seed;
+  }
 }
 
 TEST(Keepers, OneThatHasJustSaidThatItsDiskHasFailedIsNoCopy) {
