@@ -417,8 +417,7 @@ class Scenario:
     def finish(self) -> None:
         cluster = self.cluster
         (cluster.folder / "stop").touch()
-        deadline = max(self.until, time.monotonic()) + GRACE_SECONDS  # The last fault may have run over.
-        while time.monotonic() < deadline:
+        while time.monotonic() < self.until + GRACE_SECONDS:
             if all(program.status() is not None for program in cluster.programs.values()):
                 break
             time.sleep(0.2)

@@ -39,7 +39,7 @@ The first whole run with `steps` was at c6502c8, on 12 cores at a load of 190. I
 | Waits | 45 | The three that were printed are atomics of 1.0 to 1.1 s with no fault. The rest were not read |
 
 At 9215bc2 `steps-disk-gateways` failed the rows of clean stops and of the job's end, with a status of -9. That was the audit's mistake. It killed a launcher for one node,
-and went on taking it for that of the host's other two.
+and went on taking it for that of the host's other two. In that scenario a fault of a client now strikes only the victim's own ranks, and an outsider may end on the two nodes whose launcher was killed with the victim's.
 
 `--sabotage keep` went unseen at first, since the logs' lines stayed in their buffers until a checkpoint. Ranks now flush some themselves.
 
