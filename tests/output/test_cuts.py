@@ -177,8 +177,10 @@ class Cuts(ModelTest):
         self.job(python("""
             if block.restore() == 0:
                 block.keep_file("log"), append("log", "1"), block.checkpoint(1)
+            elif os.environ["FDSM_ATTEMPT"] == "2":
+                block.checkpoint(2), os.kill(os.getpid(), 9)
             else:
-                block.checkpoint(2), block.keep_file("log")
+                block.checkpoint(3), block.keep_file("log")
             append("log", "3"), os.rename("log", "part"), die_once()
             """))
         self.assertEqual(self.text("part"), "13")
@@ -217,6 +219,20 @@ class Cuts(ModelTest):
             """)))
         parts = {path.name: path.read_text() for path in self.folder.glob("old/*")}
         self.assertEqual(parts, {name: name[1] for name in "a1 a2 a3 b1 b2 d1 d2".split()})
+
+    def test_such_a_rotation_is_repeated_after_earlier_checkpoints_and_a_line_for_each_start(self):
+        self.job(python("""
+            block.keep_file("log"); attempt = int(os.environ["FDSM_ATTEMPT"])
+            if block.restore() == 0:
+                append("log", "1"), block.checkpoint(1), block.step(4), os.rename("log", "part"), die_once()
+            if attempt == 2:
+                append("log", ">"), block.checkpoint(2), block.checkpoint(3), os.kill(os.getpid(), 9)
+            if attempt == 3:
+                os.rename("log", "part"), append("log", "5"), block.checkpoint(5), os.kill(os.getpid(), 9)
+            assert open("part").read() == "1>"
+            os.rename("log", "part")
+            """))
+        self.assertEqual(self.text("part"), "5")
 
     def test_such_a_rotation_is_not_repeated_if_its_file_has_been_compressed(self):
         output = self.job(python("""

@@ -65,6 +65,14 @@ bool is_of_this_run(const FileNote& note, const Attachment& self, const job::Job
   return job.active() && cluster == cluster_of(self) && attempt + job.attempts > job.attempt;
 }
 
+/// By those who have moved it since, so that none of their checkpoints has lacked it.
+bool was_kept_to_the_end(const std::filesystem::path& path, std::uint64_t mark) {
+  return std::ranges::all_of(
+      MoveList{path.native()}.since(mark).value_or(std::vector<ListedMove>{}), [](const Move& move) {
+        return move.sequel == Move::Sequel::unknown || move.sequel == Move::Sequel::brought_back;
+      });
+}
+
 }  // namespace
 
 KeptFile::KeptFile(KeptPath& kept, std::string name)
@@ -188,7 +196,8 @@ Result<KeptFile::Rotation> KeptFile::settle_rotations(AppendedFile& file, const 
     if (file.end().length == 0 && (!files->has_unsaved_text() || may_have_ended)) {
       return AppendedFile::open(first.fate == Fate::found ? first.path : "", O_RDONLY)
           .and_then([&](const AppendedFile& rotated) {
-            return kept_->standing_rotation.record(origin, first.rotation, rotated, end.length);
+            return kept_->standing_rotation.record(origin, first.rotation, rotated, end.length,
+                                                   first.length - std::min(first.length, end.length));
           })
           .map([] { return Rotation::left; });
     }
@@ -261,11 +270,14 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
                       [&](const FileRecord& record) { return !is_new && record.file_id != noted.file_id; });
         FileEnd end = records->empty() ? noted.first : records->front().end;
         const bool was_kept = !is_new && !records->empty() && records->front().step == job.step;
-        // A routine may keep its file only after the new attempt's first checkpoints.
         const std::uint64_t end_step = records->empty() ? noted.first_step : records->front().step;
-        const bool is_current = !is_new && (!records->empty() || !was_left) &&
-                                (end_step == job.step || end_step == restored_step);
         const std::uint64_t mark = records->empty() ? 0 : end.mark();
+        // A routine may keep its file only after later attempts have taken checkpoints.
+        const bool is_current =
+            !is_new && (!records->empty() || !was_left) &&
+            (end_step == job.step || end_step == restored_step ||
+             (!records->empty() && !records->front().is_outdated &&
+              (past == Past::failed || past == Past::stopped) && was_kept_to_the_end(path_, mark)));
         // An inode tells nothing in a copy of the folder.
         const bool is_another = was_kept && end.length == 0 && end.inode != 0 &&
                                 end.inode != file->end().inode && MoveList::mark_of(path_) == mark;
@@ -275,9 +287,9 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
                                                  !same_run || end_step != job.step));
         ARRAYS_TRY(rotation);
         // The last restore may have been killed before it could note that.
-        const bool is_left =
-            *rotation == Rotation::left ||
-            (kept_->standing_rotation.expect_repeat({noted.work, job.step}) && file->end().length == 0);
+        const bool is_left = *rotation == Rotation::left ||
+                             (file->end().length == 0 &&
+                              kept_->standing_rotation.expect_repeat({noted.work, job.step}).value_or(false));
         const bool is_known = !is_new || !records->empty();
         Checked<bool> fits = is_known && !(was_left && records->empty());
         // An empty file has nothing but its note to be known by.
@@ -336,7 +348,7 @@ Checked<void> KeptFile::put_back(Attachment& self, Reserve& reserve, const job::
         });
       });
   ARRAYS_TRY(note);
-  kept_->standing_rotation.expect_repeat({note->work, job.step});
+  ARRAYS_TRY(or_refusal(kept_->standing_rotation.expect_repeat({note->work, job.step})));
   // What was written before the file's first restore or checkpoint is not written again.
   const bool had_failed = file_id_ != 0 && !kept_->check();
   if (note->was_cut != 0 || had_failed) ARRAYS_TRY(or_refusal(flushing::return_to_end(*kept_)));
@@ -395,11 +407,7 @@ Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t s
     file_id_ = note->file_id;
   }
   kept_->has_worked = true;
-  // This checkpoint may yet fail.
-  if (kept_->standing_rotation.expect_no_repeat()) {
-    if (const auto job = job::read_record(*self.link))
-      kept_->standing_rotation.remove_unless_of({work_, job->step});
-  }
+  ARRAYS_TRY(or_refusal(kept_->standing_rotation.note_checkpoint(step, file->end().length)));
   FileRecord record{work_, file_id_, step, file->end()};
   record.end.mark() = MoveList::mark_of(path_);
   return store.put(key_, &record, step);

@@ -120,8 +120,9 @@ void KeptPath::check_exit(int status, void* /*nothing*/) {
   if (keeper != ::getpid()) return;
   if (status == 0) std::ignore = flushing::flush_c_files();
   const Result<> whole = status == 0 ? sync_all() : Result<>{};
-  const auto sequel = status == 0 && whole ? Move::Sequel::good_exit : Move::Sequel::unknown;
-  for (const KeptPath* kept = newest; kept != nullptr; kept = kept->older_) kept->note_end(sequel);
+  using enum Move::Sequel;
+  for (const KeptPath* kept = newest; kept != nullptr; kept = kept->older_)
+    kept->note_end(status == 0 && whole ? good_exit : kept->is_let_go_ ? failure_after_detach : unknown);
   if (whole) return;
   say("this process fails: ", whole.error().message);
   ::_exit(EXIT_FAILURE);

@@ -36,10 +36,10 @@ struct Move {
     shift,     ///< Of a file that an earlier move has put there.
   };
   /// What has followed the last move.
-  enum class Sequel : std::uint32_t { unknown, detach, good_exit, brought_back };
+  enum class Sequel : std::uint32_t { unknown, detach, failure_after_detach, good_exit, brought_back };
   // NOLINTEND(performance-enum-size)
 
-  std::array<char, 8> format{'f', 'd', 'm', 'o', 'v', 'e', '2', '\n'};
+  std::array<char, 8> format{'f', 'd', 'm', 'o', 'v', 'e', '3', '\n'};
   std::uint64_t place = 0;  ///< Stands for the file at its new path.
   std::uint64_t mark = 0;
   Kind kind = Kind::boundary;
@@ -47,6 +47,7 @@ struct Move {
   FileIdentity file;
   std::uint64_t kept_path = 0;    ///< Its digest. A copy of the folder has the list of the original's files.
   std::uint64_t kept_length = 0;  ///< Just before.
+  std::uint64_t step = 0;         ///< The last that its process had told of.
   std::uint32_t from_bytes = 0;
   std::uint32_t to_bytes = 0;
 };

@@ -15,6 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constinit std::atomic<std::uint64_t> last_step{0};
+
 int plain_rename(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) {
   const Arguments arguments{static_cast<unsigned>(from_folder), word(from), static_cast<unsigned>(to_folder),
                             word(to), flags};
@@ -57,14 +59,15 @@ int rename_with(int from_folder, const char* from_name, int to_folder, const cha
   kept->has_worked = true;
   // One that cannot be noted goes ahead, as it may be what frees the disk.
   const MoveList list{kept->path().native(), O_CREAT};
-  list.add({.kind = kind,
-            .sequel = kept->is_let_go() ? Move::Sequel::detach : Move::Sequel::unknown,
-            .file = *file,
-            .kept_path = digest_of_path(kept->path().native()),
-            .kept_length = static_cast<std::uint64_t>(now.st_size)},
-           from, to);
+  const Move move{.kind = kind,
+                  .sequel = kept->is_let_go() ? Move::Sequel::detach : Move::Sequel::unknown,
+                  .file = *file,
+                  .kept_path = digest_of_path(kept->path().native()),
+                  .kept_length = static_cast<std::uint64_t>(now.st_size),
+                  .step = last_step};
+  list.add(move, from, to);
   if (rename() != 0) return list.take_out(), -1;
-  if (kind == Move::Kind::shift) kept->standing_rotation.note_shift(*file);
+  kept->standing_rotation.note(move);
   return 0;
 }
 
@@ -82,6 +85,8 @@ void watch() {
       {flushing::libc().find<void>("renameat2"), at<void>(word(rename_with))},
   }));
 }
+
+void note_step(std::uint64_t step) { last_step.store(step, std::memory_order_relaxed); }
 
 Result<> move(const fs::path& from, const fs::path& to) {
   if (plain_rename(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), 0) == 0 && sync_name(to)) return {};

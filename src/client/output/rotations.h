@@ -10,6 +10,9 @@ namespace fdsm::rotations {
 /// Puts the library in front of `rename`.
 void watch();
 
+/// Of each step, checkpoint and restore.
+void note_step(std::uint64_t step);
+
 /// One that is not noted. It is durable.
 [[nodiscard]] Result<> move(const std::filesystem::path& from, const std::filesystem::path& to);
 

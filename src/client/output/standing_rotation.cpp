@@ -17,6 +17,9 @@ struct Head {
   std::uint64_t target = 0;
   std::uint64_t inode = 0;
   std::uint64_t length = 0;
+  std::uint64_t unsaved = 0;
+  std::uint64_t step = 0;               ///< The last before the rotation.
+  std::uint64_t ended_at = UINT64_MAX;  ///< The first checkpoint that no repeat follows. It may have failed.
 };
 
 struct Saved {
@@ -26,6 +29,12 @@ struct Saved {
     if (status_behind(fd.get()).st_uid != ::geteuid() ||
         ::pread(fd.get(), &head, sizeof head, 0) != sizeof head)
       fd.reset();
+  }
+
+  [[nodiscard]] Result<> end_at(std::uint64_t step) {
+    if (std::exchange(head.ended_at, step) == step) return {};
+    if (write_at(fd.get(), 0, stored(head)) && ::fdatasync(fd.get()) == 0) return {};
+    return fail_errno("cannot write " + std::string{path.data()});
   }
 
   PathRoom path;
@@ -45,34 +54,41 @@ bool copy(const Fd& from, std::uint64_t first, const Fd& to, std::uint64_t place
 }  // namespace
 
 Result<> StandingRotation::record(Origin origin, const ListedMove& move, const AppendedFile& rotated,
-                                  std::uint64_t length) const {
+                                  std::uint64_t length, std::uint64_t unsaved) const {
   const std::filesystem::path path = beside(kept_, ending);
-  FDSM_TRY(write_private_file(path, stored(Head{origin, digest_of_path(move.to), move.file.inode, length})));
+  FDSM_TRY(write_private_file(
+      path, stored(Head{origin, digest_of_path(move.to), move.file.inode, length, unsaved, move.step})));
   // With no room for it, only a repeat fails.
   std::ignore = rotated.copy_tail(0, path);
   return {};
 }
 
-bool StandingRotation::expect_repeat(Origin restored) {
-  remove_unless_of(restored);
-  const Saved saved{kept_.native()};
-  inode_ = saved.head.inode;
-  target_ = saved.fd ? saved.head.target : 0;
-  return target_ != 0;
+Result<bool> StandingRotation::expect_repeat(Origin restored) {
+  Saved saved{kept_.native()};
+  const Head& head = saved.head;
+  is_open_ = saved.fd && head.origin.work == restored.work &&
+             (restored.step == head.origin.step ||
+              (restored.step > head.origin.step && restored.step < head.ended_at));
+  inode_ = head.inode;
+  target_ = is_open_ ? head.target : 0;
+  return is_open_ ? saved.end_at(UINT64_MAX).map([] { return true; }) : false;
 }
 
-bool StandingRotation::expect_no_repeat() {
-  target_ = 0;
-  return static_cast<bool>(Saved{kept_.native()}.fd);
+Result<> StandingRotation::note_checkpoint(std::uint64_t step, std::uint64_t length) {
+  if (!is_open_) return {};
+  Saved saved{kept_.native()};
+  const Head& head = saved.head;
+  if (!saved.fd || head.ended_at != UINT64_MAX || step < head.origin.step ||
+      (step > head.step && length > head.unsaved))
+    target_ = 0;
+  if (target_ != 0) return {};
+  if (saved.fd) FDSM_TRY(saved.end_at(std::min(step, head.ended_at)));
+  is_open_ = false;
+  return {};
 }
 
-void StandingRotation::remove_unless_of(Origin committed) const {
-  if (const Saved saved{kept_.native()}; saved.fd && saved.head.origin != committed)
-    ::unlink(saved.path.data());
-}
-
-void StandingRotation::note_shift(const FileIdentity& file) {
-  if (file.inode == inode_) target_ = 0;
+void StandingRotation::note(const Move& move) {
+  if (move.kind == Move::Kind::rotation || move.file.inode == inode_) target_ = 0;
 }
 
 bool StandingRotation::is_repeated_by(std::string_view to) const { return target_ == digest_of_path(to); }

@@ -1,6 +1,5 @@
 // A rotation that a restore has left standing. Only the program knows whether it will make that one again,
-// and so put a new file in place of the saved text. Until the next checkpoint, .NAME.fdsm-saved has that
-// text.
+// and so put a new file in place of the saved text. .NAME.fdsm-saved has that text.
 #pragma once
 
 #include <atomic>
@@ -16,24 +15,23 @@ class StandingRotation {
   struct Origin {
     std::uint64_t work = 0;
     std::uint64_t step = 0;
-    bool operator==(const Origin&) const = default;
   };
 
   /// `kept` must outlive it.
   explicit StandingRotation(const std::filesystem::path& kept) : kept_(kept) {}
 
-  /// `rotated` may be missing. Its first `length` bytes were saved.
+  /// `rotated` may be missing. Its first `length` bytes were saved, and it had `unsaved` more.
   [[nodiscard]] Result<> record(Origin origin, const ListedMove& move, const AppendedFile& rotated,
-                                std::uint64_t length) const;
-  /// Whether one is recorded for the checkpoint that has been restored. Removes any other.
-  bool expect_repeat(Origin restored);
-  /// For each checkpoint. Says whether one is still recorded.
-  [[nodiscard]] bool expect_no_repeat();
-  void remove_unless_of(Origin committed) const;
+                                std::uint64_t length, std::uint64_t unsaved) const;
+  /// Whether a repeat may follow the checkpoint that has been restored.
+  [[nodiscard]] Result<bool> expect_repeat(Origin restored);
+  /// A repeat is expected until one has a later step than the rotation, and more output than came before it.
+  /// Attempts need not take their checkpoints at the same steps.
+  [[nodiscard]] Result<> note_checkpoint(std::uint64_t step, std::uint64_t length);
 
   // These neither lock nor allocate.
-  /// If the program moves the rotated file on, a repeat will not overwrite it.
-  void note_shift(const FileIdentity& file);
+  /// After another rotation, or a shift of the rotated file, no repeat will overwrite that.
+  void note(const Move& move);
   [[nodiscard]] bool is_repeated_by(std::string_view to) const;
   /// Puts the saved text before the kept file's, once for each restore. False with errno set.
   [[nodiscard]] bool prepare_repeat();
@@ -42,6 +40,7 @@ class StandingRotation {
   const std::filesystem::path& kept_;
   std::atomic<std::uint64_t> target_ = 0;  ///< Zero unless a repeat is expected.
   std::atomic<std::uint64_t> inode_ = 0;
+  std::atomic<bool> is_open_ = false;  ///< No checkpoint has ended it yet.
 };
 
 }  // namespace fdsm
