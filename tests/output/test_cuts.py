@@ -155,7 +155,7 @@ class Cuts(ModelTest):
             for step in range(block.restore() + 1, 5):
                 for old, new in (".2", ".3"), (".1", ".2"), ("", ".1"):
                     for log in logs:
-                        old == ".2" and append(log, str(step))
+                        old or append(log, str(step))
                         (step, log + old) == (4, "old/b") and die_once()
                         os.path.exists(log + old) and os.rename(log + old, log + new), append(log, "")
                 block.checkpoint(step)
@@ -233,6 +233,15 @@ class Cuts(ModelTest):
             os.rename("log", "part")
             """))
         self.assertEqual(self.text("part"), "5")
+
+    def test_its_repeat_adds_no_second_heading_and_finds_a_log_to_give_a_new_name(self):
+        self.job(python("""
+            block.keep_file("a"), block.keep_file("b"); step = block.restore()
+            os.path.exists("a") and os.path.getsize("a") or append("a", "heading,")
+            step or (append("a", "1"), append("b", "1"), block.checkpoint(1))
+            os.rename("a", "part"), os.rename("b", f"old/{step}"), die_once()
+            """))
+        self.assertEqual((self.text("part"), self.text("old/0") + self.text("old/1")), ("heading,1", "1"))
 
     def test_such_a_rotation_is_not_repeated_if_its_file_has_been_compressed(self):
         output = self.job(python("""

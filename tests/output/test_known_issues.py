@@ -17,6 +17,32 @@ class KnownIssues(ModelTest):
         with known_issue("rotated-log-repeats-steps"):
             self.assertEqual("".join(map(self.text, sorted(self.folder.glob("part-*")))), "123456")
 
+    def test_rotations_that_a_restore_leaves_end_as_with_no_fault(self):
+        self.job(python("""
+            names = "counted", "shifted", "self-timed", "few"
+            for name in names:
+                os.makedirs(name, exist_ok=True), block.keep_file(name + "/log")
+            def shift(*pairs):
+                for old, new in pairs:
+                    os.path.exists(old) and os.rename(old, new)
+                append(old, "")
+            backups = ("shifted/1", "shifted/2"), ("shifted/log", "shifted/1")
+            if block.restore() == 0:
+                append("shifted/log", "0"), shift(*backups)
+                [append(name + "/log", "1") for name in names], block.checkpoint(1)
+                for step in "234":
+                    shift(("few/log", "few/1")), append("few/log", step)
+            else:
+                append("self-timed/log", ">"), block.checkpoint(2), append("few/log", "234")
+            shift(*backups), shift(("self-timed/log", "self-timed/1"))
+            shift(("counted/log", "counted/%d" % len([x for x in os.listdir("counted") if x.isdigit()])))
+            die_once()
+            """))
+        for is_right in (not (self.folder / "counted/1").exists(), self.text("shifted/2") == "0",
+                         "1" in self.text("self-timed/1"), self.text("few/log").count("4") == 1):
+            with known_issue("rotated-log-repeats-steps"):
+                self.assertTrue(is_right)
+
     def test_a_rotation_just_after_a_checkpoint_stays_if_the_next_step_is_repeated(self):
         self.job(python("""
             block.keep_file("log")

@@ -92,9 +92,12 @@ Result<> RotatedFiles::take_back(const Action& bring_back, const Action& set_asi
     if (::unlink(part.path.c_str()) != 0 || !sync_name(part.path))
       return fail_errno("cannot remove " + part.path);
   }
+  bool has_made_way = !parts_.empty();
+  for (auto shift = shifts_.begin(); shift != shifts_.end(); ++shift)
+    has_made_way |= std::ranges::find(shifts_.begin(), shift, shift->to, &ListedMove::from) != shift;
   for (const ListedMove& shift : shifts_ | std::views::reverse) {
-    // With no output before it, and no rotation, it need not be of a step that will be repeated.
-    if (parts_.empty() && shift.kept_length <= saved_length_) break;
+    // With no output before it either, it need not be of a step that will be repeated.
+    if (!has_made_way && shift.kept_length <= saved_length_) break;
     if (struct stat other{}; shift.file.lies_at(shift.to) && ::lstat(shift.from.c_str(), &other) != 0)
       FDSM_TRY(rotations::move(shift.to, shift.from));
   }

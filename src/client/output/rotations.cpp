@@ -37,7 +37,7 @@ std::string_view resolve(int start, std::string_view path, PathRoom& room) {
 int rename_with(int from_folder, const char* from_name, int to_folder, const char* to_name, unsigned flags) {
   const auto rename = [&] { return plain_rename(from_folder, from_name, to_folder, to_name, flags); };
   if ((flags & ~RENAME_NOREPLACE) != 0 || from_name == nullptr || to_name == nullptr) return rename();
-  const auto file = FileIdentity::at(from_folder, from_name);
+  auto file = FileIdentity::at(from_folder, from_name);
   if (!file && errno != ENOENT) return rename();
   const Uncancellable whole;
   std::array<PathRoom, 2> room{};
@@ -46,6 +46,12 @@ int rename_with(int from_folder, const char* from_name, int to_folder, const cha
   KeptPath* kept = KeptPath::find([&](const KeptPath& one) { return one.path().native() == from; });
   if (kept != nullptr && flags == 0 && kept->standing_rotation.is_repeated_by(to))
     return kept->standing_rotation.prepare_repeat() ? rename() : -1;
+  // A repeat to a new name would not find the log that it has moved already.
+  if (!file && kept != nullptr && kept->standing_rotation.is_expected() &&
+      ::faccessat(to_folder, to_name, F_OK, 0) != 0) {
+    const Fd empty{::openat(from_folder, from_name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666)};
+    file = FileIdentity::at(from_folder, from_name);
+  }
   if (!file) return rename();
 
   const Move::Kind kind = kept != nullptr ? Move::Kind::rotation : Move::Kind::shift;

@@ -51,6 +51,20 @@ bool copy(const Fd& from, std::uint64_t first, const Fd& to, std::uint64_t place
   }
 }
 
+/// As when it has only the heading that the program gives each empty log.
+bool is_start_of(const Saved& saved, const Fd& file) {
+  std::array<std::array<char, 512>, 2> room{};
+  const std::uint64_t length = length_of(file.get());
+  for (std::uint64_t at = 0; at < length && length <= saved.head.length; at += room[0].size()) {
+    const ssize_t bytes = static_cast<ssize_t>(std::min(room[0].size(), length - at));
+    if (::pread(file.get(), room[0].data(), bytes, static_cast<off_t>(at)) != bytes ||
+        ::pread(saved.fd.get(), room[1].data(), bytes, static_cast<off_t>(sizeof(Head) + at)) != bytes ||
+        room[0] != room[1])
+      return false;
+  }
+  return length <= saved.head.length;
+}
+
 }  // namespace
 
 Result<> StandingRotation::record(Origin origin, const ListedMove& move, const AppendedFile& rotated,
@@ -105,8 +119,10 @@ bool StandingRotation::prepare_repeat() {
   // In place, since the program may yet flush lines to it.
   const Fd file{::open(kept_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666)};
   const auto length = static_cast<off_t>(saved.head.length + length_of(file.get()));
-  if (!file || ::ftruncate(saved.fd.get(), static_cast<off_t>(end)) != 0 || !copy(file, 0, saved.fd, end))
-    return false;
+  if (!file || ::ftruncate(saved.fd.get(), static_cast<off_t>(end)) != 0) return false;
+  // No step has written before such a rotation.
+  const bool adds_nothing = saved.head.unsaved == 0 && is_start_of(saved, file);
+  if (!adds_nothing && !copy(file, 0, saved.fd, end)) return false;
   // A full disk must not leave it half rewritten.
   if (::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, length + 1) != 0 && errno != EOPNOTSUPP) return false;
   target_ = 0;
