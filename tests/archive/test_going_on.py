@@ -715,6 +715,15 @@ class Inputs(GoingOnTest):
         with known_issue("unseen-input-changes"):
             self.assertEqual(steps("begins", output), [])
 
+    def test_nor_should_a_unit(self):
+        self.inside = "sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "sh"
+        Path("input").write_text("1")
+        self.assert_adds(1, "run", 1, archive=False)
+        Path("input").write_text("5")
+        output = self.adder("run", 2, archive=False).finish()[1]
+        with known_issue("unseen-input-changes"):
+            self.assertEqual(steps("begins", output), [])
+
     def test_nor_should_a_restart(self):
         job = self.held("run", 1, **self.start(0, 1))
         self.start(0, 5)

@@ -209,6 +209,30 @@ class Members(BatchTest):
             (self.folder / name).write_text("b")
         self.assert_runs_nothing(1, "deck has changed", self.start(job=8))
 
+    def test_what_a_ranks_command_writes_is_no_changed_input(self):
+        code = (
+            "import fdsm, os, sys; block = fdsm.attach(); print('begins', block.restore());"
+            "open('log').read(); os.system('true'); block.checkpoint(1); sys.exit(3)"
+        )
+        self.use_model(f'{sys.executable} -c "{code}"')
+        for step in 0, 1:
+            # As that command would, had it outlasted the job.
+            (self.folder / "log").write_text(str(step))
+            status, output = self.start(job=7 + step).finish()
+            self.assertEqual((status, steps("begins", output)), (3, [step]), output)
+
+    def test_a_new_submission_should_not_go_on_if_an_input_was_edited_while_the_job_ran(self):
+        self.use_model(f"{STEPPER} {self.stop_file} <namelist")
+        (self.folder / "namelist").write_text("dt = 300")
+        job = self.start()
+        job.await_line("passed")
+        (self.folder / "namelist").write_text("dt = 1200")
+        self.signal_launcher(job)
+        self.stop_file.touch()
+        output = self.start(job=8).finish()[1]
+        with known_issue("unseen-input-changes"):
+            self.assertNotIn("resuming", output)
+
     def test_nor_should_it_if_only_a_wrapper_reads_the_file(self):
         self.use_model(f'env DT="$(cat namelist)" {STEPPER} {self.stop_file}')
         (self.folder / "namelist").write_text("300")

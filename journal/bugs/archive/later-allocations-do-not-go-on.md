@@ -6,4 +6,4 @@
 - **Fix:** A host moves its old nodes' folders to `left-behind` before the new cluster forms.
 - **Test:** `archive.going_on.allocations`, which failed before.
 - **Built, and taken out:** Missing nodes moved, blank, to the hosts that remained. A later allocation then blanked them again, so on own disks nodes now stay on any host that is listed. But if the small allocation was cancelled before they had caught up, the returning hosts set their good data aside, and the checkpoint did not serve. So `smaller-allocation-waits` stays open.
-- **Since:** The same loss, with a new host as the successor, has [its own fix](move-outruns-its-data.md).
+- **Since:** The same loss, with a new host as the successor, has [its own fix](move-outruns-its-data.md). That would make the smaller move lose nothing. It was not put back: once such an allocation is cancelled, the next could be refused where it now goes on.
