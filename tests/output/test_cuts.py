@@ -224,7 +224,8 @@ class Cuts(ModelTest):
         self.job(python("""
             block.keep_file("log"); attempt = int(os.environ["FDSM_ATTEMPT"])
             if block.restore() == 0:
-                append("log", "1"), block.checkpoint(1), block.step(4), os.rename("log", "part"), die_once()
+                append("log", "1"), block.checkpoint(1), block.checkpoint_due(4)
+                os.rename("log", "part"), die_once()
             if attempt == 2:
                 append("log", ">"), block.checkpoint(2), block.checkpoint(3), os.kill(os.getpid(), 9)
             if attempt == 3:
@@ -242,6 +243,17 @@ class Cuts(ModelTest):
             os.rename("a", "part"), os.rename("b", f"old/{step}"), die_once()
             """))
         self.assertEqual((self.text("part"), self.text("old/0") + self.text("old/1")), ("heading,1", "1"))
+
+    def test_the_next_rotation_by_way_of_a_temporary_name_is_no_repeat(self):
+        self.job(python("""
+            block.keep_file("a"), block.keep_file("b")
+            for step in range(block.restore() + 1, 3):
+                append("a", str(step)), append("b", str(step))
+                block.checkpoint(1) if step == 1 else block.checkpoint_due(2)
+                os.rename("a", "new"), os.rename("new", f"a{step}")
+                os.rename("b", "new"), os.system(f"mv new b{step}"), die_once()
+            """))
+        self.assertEqual([self.text(name) for name in ("a1", "a2", "b1", "b2")], list("1212"))
 
     def test_such_a_rotation_is_not_repeated_if_its_file_has_been_compressed(self):
         output = self.job(python("""

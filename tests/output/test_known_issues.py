@@ -43,6 +43,35 @@ class KnownIssues(ModelTest):
             with known_issue("rotated-log-repeats-steps"):
                 self.assertTrue(is_right)
 
+    def test_a_second_period_is_compressed_from_a_temporary_name_before_any_step_is_told_of(self):
+        status, output = attempt(*self.launcher(), *python("""
+            block.keep_file("log")
+            for step in range(block.restore() + 1, 3):
+                append("log", str(step)), step == 1 and block.checkpoint(1)
+                os.rename("log", "new"), os.system(f"gzip < new > {step}.gz; rm new"), die_once()
+            """), cwd=self.folder)
+        self.assertTrue(status == 0 or "not rotated a second time" in output, output)
+        with known_issue("next-rotation-refused"):
+            self.assertEqual(status, 0, output)
+
+    def test_a_log_is_rotated_on_a_small_stack(self):
+        model = self.build("model.c", """
+            #include <sys/mman.h>
+            #include <ucontext.h>
+            static void rotate(void) { _exit(rename("log", "part")); }
+            int main(void) {
+              fdsm_t* dsm; ucontext_t small;
+              CHECK(!fdsm_attach(0, &dsm) && !fdsm_keep_file(dsm, "log") && !fclose(fopen("log", "a")));
+              char* const room = mmap(0, 73728, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+              CHECK(!mprotect(room, 65536, PROT_NONE) && !getcontext(&small));
+              small.uc_stack = (stack_t){room + 65536, 0, 8192}, small.uc_link = 0;
+              return makecontext(&small, rotate, 0), setcontext(&small);
+            }""", "-Wl,-z,now")
+        status, output = attempt(*self.launcher(), *model, cwd=self.folder)
+        self.assertIn(status, (0, 139), output)
+        with known_issue("rename-overflows-small-stack"):
+            self.assertEqual(status, 0, output)
+
     def test_a_rotation_just_after_a_checkpoint_stays_if_the_next_step_is_repeated(self):
         self.job(python("""
             block.keep_file("log")

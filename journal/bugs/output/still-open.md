@@ -9,6 +9,7 @@ Status: open. Each has a test in `output.known_issues`, unless its own page says
 | `hdf5-killed-in-a-write`, with no library | Nothing stands between HDF5 and the disk in such a process. A copy at each checkpoint would cost the file's size, and was not built |
 | The same, after a worker's kill | Two histories are in the tests. A worker ends with its file open and overwritten, and its rank takes a checkpoint. Its bytes must stay if they are a plain dataset's (`test_no_undo_file_outlasts_*`), and must go if they are another's that reuses the room. Only HDF5's memory told which. Undoing them was [built, and lost saved records](undone-past-checkpoint.md). A refusal would end the first, which 0.3.0 finishes |
 | `kept-file-left-empty` | Removing the emptied file was tried as a model's own calls. It cures the heading. But a rank that had opened the file before its `fdsm_keep_file`, as the manual allows, then lost all its lines, and nothing shows such an opening on another host |
+| `rename-overflows-small-stack` | A crash that 0.3.0 does not have. The paths lie on the stack, since a handler may not allocate. No fix has been tried |
 | `pytables-updates-lost` | A flush was [built, and wrote old updates over new ones](../bindings/pytables-rows-not-flushed.md) |
 | `sent-record-drops-stores` | A refusal was [built, and met sound workers](../bindings/sent-record-drops-stores.md) |
-| `rotated-log-repeats-steps`, `rotation-joins-periods` | See [the pairs of histories](rotation-was-guessed.md) |
+| `rotated-log-repeats-steps`, `rotation-joins-periods`, `next-rotation-refused` | See [the pairs of histories](rotation-was-guessed.md) |

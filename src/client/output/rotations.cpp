@@ -44,7 +44,7 @@ int rename_with(int from_folder, const char* from_name, int to_folder, const cha
   const std::string_view from = resolve(from_folder, from_name, room[0]);
   const std::string_view to = resolve(to_folder, to_name, room[1]);
   KeptPath* kept = KeptPath::find([&](const KeptPath& one) { return one.path().native() == from; });
-  if (kept != nullptr && flags == 0 && kept->standing_rotation.is_repeated_by(to))
+  if (kept != nullptr && flags == 0 && kept->standing_rotation.is_repeated_by(to, last_step))
     return kept->standing_rotation.prepare_repeat() ? rename() : -1;
   // A repeat to a new name would not find the log that it has moved already.
   if (!file && kept != nullptr && kept->standing_rotation.is_expected() &&

@@ -18,7 +18,8 @@ struct Head {
   std::uint64_t inode = 0;
   std::uint64_t length = 0;
   std::uint64_t unsaved = 0;
-  std::uint64_t step = 0;               ///< The last before the rotation.
+  std::uint64_t has_moved_on = 0;  ///< Then the target may be a temporary name, which each rotation uses.
+  std::uint64_t step = 0;          ///< The last before the rotation.
   std::uint64_t ended_at = UINT64_MAX;  ///< The first checkpoint that no repeat follows. It may have failed.
 };
 
@@ -70,8 +71,8 @@ bool is_start_of(const Saved& saved, const Fd& file) {
 Result<> StandingRotation::record(Origin origin, const ListedMove& move, const AppendedFile& rotated,
                                   std::uint64_t length, std::uint64_t unsaved) const {
   const std::filesystem::path path = beside(kept_, ending);
-  FDSM_TRY(write_private_file(
-      path, stored(Head{origin, digest_of_path(move.to), move.file.inode, length, unsaved, move.step})));
+  FDSM_TRY(write_private_file(path, stored(Head{origin, digest_of_path(move.to), move.file.inode, length,
+                                                unsaved, move.file.lies_at(move.to) ? 0U : 1U, move.step})));
   // With no room for it, only a repeat fails.
   std::ignore = rotated.copy_tail(0, path);
   return {};
@@ -105,7 +106,16 @@ void StandingRotation::note(const Move& move) {
   if (move.kind == Move::Kind::rotation || move.file.inode == inode_) target_ = 0;
 }
 
-bool StandingRotation::is_repeated_by(std::string_view to) const { return target_ == digest_of_path(to); }
+bool StandingRotation::is_repeated_by(std::string_view to, std::uint64_t step) const {
+  if (target_ != digest_of_path(to)) return false;
+  const Saved saved{kept_.native()};
+  const Head& head = saved.head;
+  if (head.has_moved_on == 0) return true;
+  const Fd file{::open(kept_.c_str(), O_RDONLY | O_CLOEXEC)};
+  const bool has_more_output = length_of(file.get()) > head.unsaved && !is_start_of(saved, file);
+  // That may be a line for each start. With no copy of the saved text, only a later step rules that out.
+  return !has_more_output || (length_of(saved.fd.get()) < sizeof(Head) + head.length && step <= head.step);
+}
 
 bool StandingRotation::prepare_repeat() {
   const Saved saved{kept_.native()};

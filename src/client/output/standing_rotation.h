@@ -33,7 +33,7 @@ class StandingRotation {
   /// After another rotation, or a shift of the rotated file, no repeat will overwrite that.
   void note(const Move& move);
   [[nodiscard]] bool is_expected() const { return target_ != 0; }
-  [[nodiscard]] bool is_repeated_by(std::string_view to) const;
+  [[nodiscard]] bool is_repeated_by(std::string_view to, std::uint64_t step) const;
   /// Puts the saved text before the kept file's, once for each restore. False with errno set.
   [[nodiscard]] bool prepare_repeat();
 
