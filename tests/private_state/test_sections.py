@@ -109,6 +109,29 @@ class Helpers(ScriptTest):
         run(*self.command(1), c_program(self.folder, source), cwd=self.folder)
         self.assertEqual(self.text(), "x")
 
+    def test_nor_does_it_keep_that_section_from_opening_a_file(self):
+        source = """
+            static fdsm_t* dsm; static FILE* lines; static _Atomic long* word;
+            static void* help(void* unused) {
+              flockfile(lines), fputs("to be cut", lines);
+              for (*word = 1; *word == 1;) usleep(1000);
+              CHECK(!fdsm_lock(dsm, 1) && !usleep(300000) && !fclose(fopen("status", "w")));
+              return CHECK(!fdsm_unlock(dsm, 1)), funlockfile(lines), unused;
+            }
+            int main(void) {
+              pthread_t thread;
+              CHECK(!fdsm_attach(0, &dsm) && !fdsm_map(dsm, (void**)&word));
+              CHECK(!fdsm_keep_file(dsm, "log") && !fdsm_restore(dsm, 0));
+              lines = fopen("log", "a"), setbuf(lines, 0);
+              for (int round = 0; round < 5; ++round) {
+                for (pthread_create(&thread, 0, help, 0); !*word;) usleep(1000);
+                CHECK(!fdsm_restore(dsm, 0) && !pthread_join(thread, 0));
+              }
+              return fdsm_detach(dsm);
+            }"""
+        run(*self.command(1), c_program(self.folder, source), cwd=self.folder)
+        self.assertEqual(self.text(), "")
+
     def test_a_second_flush_ends_while_a_third_thread_waits_for_ones_stream(self):
         source = """
             static fdsm_t* dsm;

@@ -137,17 +137,28 @@ Result<> flush_c_files() {
   }
 }
 
+// A stream's holder may be waiting for the list, so this never waits with that.
 void reset_c_files(MovedDescriptor moved) {
-  _IO_list_lock();
-  for (FILE* file = _IO_iter_begin(); file != nullptr; file = _IO_iter_next(file)) {
-    if (::fileno_unlocked(file) != moved.descriptor) continue;
-    ::flockfile(file);
-    // Not by clearerr, which would note the failure again.
-    file->_flags &= ~(_IO_EOF_SEEN | (moved.had_failed ? _IO_ERR_SEEN : 0));
-    std::ignore = ::fflush_unlocked(file);  // It forgets its offset.
-    ::funlockfile(file);
+  for (std::set<FILE*> reset;; std::this_thread::sleep_for(busy_stream_nap)) {
+    bool busy = false;
+    _IO_list_lock();
+    ShutSections shut;
+    for (FILE* file = _IO_iter_begin(); file != nullptr; file = _IO_iter_next(file)) {
+      if (::fileno_unlocked(file) != moved.descriptor || reset.contains(file)) continue;
+      const bool is_borrowed = shut.borrow(*file);
+      if (!is_borrowed && ::ftrylockfile(file) != 0) {
+        busy = true;
+        continue;
+      }
+      // Not by clearerr, which would note the failure again.
+      file->_flags &= ~(_IO_EOF_SEEN | (moved.had_failed ? _IO_ERR_SEEN : 0));
+      std::ignore = ::fflush_unlocked(file);  // It forgets its offset.
+      if (!is_borrowed) ::funlockfile(file);
+      reset.insert(file);
+    }
+    _IO_list_unlock();
+    if (!busy) return;
   }
-  _IO_list_unlock();
 }
 
 }  // namespace fdsm::flushing
