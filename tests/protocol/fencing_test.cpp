@@ -217,12 +217,13 @@ TEST(StoppedClock, NothingThatItsProgramsHaveComputedSinceIsSavedOrAcknowledged)
 
 /// A host loads a value and is frozen. On waking it writes that value through keepers that are strangers to
 /// it, while it is cut off from all its recent peers for so long.
-void write_through_strangers(Duration cut) {
+void write_through_strangers(Duration cut, std::uint64_t seed) {
+  SCOPED_TRACE(seed);
   // Each machine has two nodes.
   std::vector<Host> founders;
   for (std::uint32_t node = 0; node < 48; ++node)
     founders.push_back({.domain = node / 2, .machine = node / 2});
-  Story story{founders, 1, 4};
+  Story story{founders, seed, 4};
   const std::vector<NodeId> keepers = story.keepers();
   const Layout& layout = story.cluster().layout();
   const auto keeps = [&](NodeId node, PageId page) {
@@ -279,11 +280,11 @@ void write_through_strangers(Duration cut) {
 }
 
 TEST(StoppedClock, NorIsAWriteThroughKeepersThatItHasNotHeardLately) {
-  write_through_strangers(Story::lease / 3);
+  write_through_strangers(Story::lease / 3, 1);
 }
 
 TEST(StoppedClock, NotEvenIfItIsCutOffFromAllItsRecentPeersUntilItsLeasesHaveRunOut) {
-  write_through_strangers(6 * Story::lease);
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) write_through_strangers(6 * Story::lease, seed);
 }
 
 TEST(StoppedClock, ALeapOfTheClustersClockEndsNobodyWhoHasAWitness) {

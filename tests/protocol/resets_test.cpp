@@ -125,7 +125,8 @@ TEST(Resets, OvertakenStewardCannotServeWritesThatItsRivalWouldErase) {
 }
 
 TEST(Resets, TwoStewardsThatCannotHearEachOtherNeverBothOwnAPage) {
-  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    SCOPED_TRACE(seed);
     Story story{7, seed};
     const std::vector<NodeId> keepers = story.keepers();
     story.write_only_to({keepers[2], keepers[3], keepers[4]}, 7);

@@ -74,19 +74,22 @@ TEST(Spares, OneBehindACongestedLinkCostsAStepOneFailure) {
 }
 
 TEST(Spares, OneThatWasMissedIsNoLongerHeededAsASteward) {
-  Story story{8};
-  const std::vector<NodeId> keepers = story.keepers();
-  const NodeId spare = story.view().steward.node;
-  const std::vector<Process*> ranks = story.start_job({story.bystanders()[0]});
-  ASSERT_TRUE(story.all_call(ranks, restore(), 10s));
-  ASSERT_EQ(story.view().steward.node, spare);
-  story.fabric().isolate({spare});
-  ASSERT_TRUE(story.wait_until([&] { return story.view().steward.node != spare; }, 3s));
-  // It has missed a record, and so begins a reset, for which its turn is first.
-  story.fabric().heal();
-  EXPECT_FALSE(story.wait_until([&] { return story.view().steward.node == spare; }, 5s));
-  EXPECT_TRUE(story.store(*ranks[0], 7, 100ms));
-  EXPECT_TRUE(story.cluster().becomes_whole(keepers[1], 3s));
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Story story{8, seed};
+    const std::vector<NodeId> keepers = story.keepers();
+    const NodeId spare = story.view().steward.node;
+    const std::vector<Process*> ranks = story.start_job({story.bystanders()[0]});
+    ASSERT_TRUE(story.all_call(ranks, restore(), 10s));
+    ASSERT_EQ(story.view().steward.node, spare);
+    story.fabric().isolate({spare});
+    ASSERT_TRUE(story.wait_until([&] { return story.view().steward.node != spare; }, 3s));
+    // It has missed a record, and so begins a reset, for which its turn is first.
+    story.fabric().heal();
+    EXPECT_FALSE(story.wait_until([&] { return story.view().steward.node == spare; }, 5s));
+    EXPECT_TRUE(story.store(*ranks[0], 7, 100ms));
+    EXPECT_TRUE(story.cluster().becomes_whole(keepers[1], 3s));
+  }
 }
 
 // Keepers that restart forget whom they suspected, and their reset needs all five.
