@@ -4,6 +4,7 @@
 
 #include "cli/local_node.h"
 #include "core/context.h"
+#include "launch/cluster/succession.h"
 #include "system/clock.h"
 
 namespace fdsm::cli {
@@ -29,7 +30,10 @@ Result<Health> survey(const ClusterFolder& folder, const ClusterConfig& config, 
   Duration pause = 5ms;
   for (std::size_t turn = 0;; ++turn) {
     auto health = survey_once(folder, config, turn);
-    if ((health && is_healthy(*health)) || boot_time() >= deadline) return health;
+    const bool healthy = health && is_healthy(*health);
+    // The command that started the nodes may not have stayed to see that.
+    if (healthy) launch::Succession{launch::notes_pointed_to(folder), config}.end();
+    if (healthy || boot_time() >= deadline) return health;
     std::this_thread::sleep_for(pause);
     pause = std::min<Duration>(2 * pause, 100ms);
   }

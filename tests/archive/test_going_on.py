@@ -689,6 +689,21 @@ class Allocations(OnHosts):
             described = Path(f"{self.prefix}3/run/cluster.toml").read_text()
             self.assertEqual(described.count(self.prefix), 5, described)
 
+    def test_a_catching_up_that_only_status_has_seen_counts_too(self):
+        self.assert_step_on(range(1, 6), 1, archive=False)
+        names = [f"{self.prefix}{host}" for host in (1, 2, 3, 6, 7)]
+        up = "env", f"SLURM_JOB_NODELIST={','.join(names)}", "SLURM_JOB_ID=9", FDSM, "cluster", "up"
+        up += "--no-wait", "--slurm", "--key", "key"
+        with contextlib.ExitStack() as stack:
+            starts = []
+            for name in names:
+                place = "--host", name, "--dir", f"{name}/run"
+                stack.callback(attempt, FDSM, "cluster", "down", *place)
+                starts.append(stack.enter_context(Background(*up, *place)))
+            self.assertEqual([start.finish()[0] for start in starts], [0] * 5)
+            run(FDSM, "status", "--dir", f"{names[0]}/run", "--wait", 60)
+        self.assert_step_on([2, 3, 4, 6, 7], 2, archive=False)
+
     def test_a_job_should_go_on_with_fewer_hosts_and_does_with_all_again(self):
         self.assert_step_on(range(1, 7), 1, archive=False)
         with known_issue("smaller-allocation-waits"):

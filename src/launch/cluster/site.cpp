@@ -15,6 +15,7 @@
 #include "launch/cluster/moving.h"
 #include "launch/cluster/node_count.h"
 #include "launch/cluster/replacement.h"
+#include "launch/cluster/succession.h"
 #include "launch/cluster/this_host.h"
 #include "launch/slurm/slurm.h"
 #include "launch/slurm/slurm_control.h"
@@ -474,7 +475,9 @@ Result<Site> open_site(const SiteOptions& options, const std::function<Result<>(
       return fail(site.folder.root.string() +
                   " is not fully formatted; give the command that began it on every host");
   }
-  if (options.starts_nodes && site.config.move != 0) site.notes = notes_folder(options);
+  if (site.config.move == 0) return site;
+  site.notes = options.slurm ? notes_folder(options) : notes_pointed_to(site.folder);
+  point_to_notes(site.folder, site.config, site.notes);
   return site;
 }
 

@@ -59,8 +59,7 @@ struct Site {
   /// Set if the command starts the nodes of a cluster that exists.
   std::shared_ptr<const FolderClaim> claim;
   std::set<std::string> unlisted{};  ///< See Replacement::dropped_hosts().
-  std::filesystem::path
-      notes{};  ///< notes_folder(), if the command starts the nodes of a cluster that has moved.
+  std::filesystem::path notes{};     ///< For its Succession. Empty if it cannot have one.
 
   /// What this host is called in the job record.
   [[nodiscard]] NodeId host() const;

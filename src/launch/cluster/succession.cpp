@@ -29,7 +29,18 @@ void remove_note(const fs::path& note) {
   if (::unlink(note.c_str()) == 0) (void)sync_name(note);
 }
 
+fs::path pointer_in(const ClusterFolder& folder) { return folder.root / "notes-folder"; }
+
 }  // namespace
+
+void point_to_notes(const ClusterFolder& folder, const ClusterConfig& config, const fs::path& notes) {
+  if (!Succession{notes, config}.behind().empty() && notes_pointed_to(folder) != notes)
+    (void)write_private_file(pointer_in(folder), notes.string());
+}
+
+fs::path notes_pointed_to(const ClusterFolder& folder) {
+  return read_own_file(pointer_in(folder)).value_or("");
+}
 
 Succession::Succession(const fs::path& notes, const ClusterConfig& config) {
   if (notes.empty()) return;

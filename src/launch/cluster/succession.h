@@ -12,6 +12,12 @@ namespace fdsm::launch {
 /// For each node, the host that last had all its data.
 using Origins = std::map<NodeId, std::string>;
 
+/// Tells commands that know only the cluster's folder where those notes are, if there are any.
+void point_to_notes(const ClusterFolder& folder, const ClusterConfig& config,
+                    const std::filesystem::path& notes);
+/// Empty if none has.
+[[nodiscard]] std::filesystem::path notes_pointed_to(const ClusterFolder& folder);
+
 /// Of the move that led to one description.
 class Succession {
  public:
