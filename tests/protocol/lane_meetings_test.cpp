@@ -144,6 +144,23 @@ TEST(RollCall, AnotherProcessOfTheRankFinishesTheCallThatWasLeftOpen) {
   for (const auto& call : ahead) EXPECT_EQ(job.result(call), job.known(0, 1).result);
 }
 
+TEST(RollCall, ANodeAnswersForTheSlowestOfItsRanks) {
+  LaneJob job{{NodeId{0}, NodeId{0}, NodeId{1}}};
+  // So the slowest one's desk still shows such a call.
+  for (std::uint64_t round = 0; round < 4; ++round) {
+    for (const std::uint32_t rank : {0, 1, 2}) job.arrive(rank, round, job.known(rank, 0).call);
+    ASSERT_EQ(job.deliver(), 3);
+    for (LaneMeetings& one : job.lanes) ASSERT_EQ(one.take_values(), job.known(0, 0).result);
+  }
+  for (const std::uint32_t rank : {1, 2}) job.arrive(rank, 4, job.known(rank, 0).call);
+  ASSERT_EQ(job.deliver(), 1);  // The slowest has passed the last meeting.
+  const std::array ahead{job.ask_node(1, job.known(1, 0).call), job.ask_node(2, job.known(2, 0).call)};
+  for (const auto& call : ahead) ASSERT_FALSE(job.story.finish(call, 100ms).has_value());
+  job.arrive(0, 4, job.known(0, 0).call);
+  EXPECT_EQ(job.result(job.ask_node(0, job.known(0, 0).call)), job.known(0, 0).result);
+  for (const auto& call : ahead) EXPECT_EQ(job.result(call), job.known(0, 0).result);
+}
+
 TEST(RollCall, RanksThatDifferPassNowhereAndAreToldHow) {
   LaneJob job{three_hosts()};
   const auto call_of = [&](std::uint32_t rank) {
