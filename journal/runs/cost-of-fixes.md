@@ -30,4 +30,13 @@ Both new medians lie within the old range. Runs of ten seconds neither show nor 
 
 The release's first run lost 20 processor seconds to its host, so this shows no gain either.
 
+0ceac85 against de54c42, which has the last change of protocol, likewise, in runs of twice the length:
+
+| options | 0ceac85 | de54c42 | ratio of medians |
+| --- | --- | --- | --- |
+| `--steps 400 --checkpoint-every auto` | 49,699; 54,966; 54,184; 55,754 | 67,358; 53,014; 52,761; 61,479 | 1.05 |
+| `--steps 80 --checkpoint-every 1` | 15,738; 14,867; 14,029; 14,609 | 14,814; 13,553; 14,716; 15,171 | 1.00 |
+
+The ranges overlap, so the manual's figures for the ocean stand.
+
 Not measured: each fix by itself, restarts, tiled arrays, checkpoints with kept files, archives, and a cold start of many hosts.
