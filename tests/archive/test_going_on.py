@@ -672,6 +672,13 @@ class Allocations(OnHosts):
         for step, hosts in enumerate([range(1, 7), range(4, 10), [4, 5, 6, 7, 8, 10]], 1):
             self.assert_step_on(hosts, step)
 
+    def test_a_host_that_had_only_taken_a_lost_clusters_description_joins_the_new_one(self):
+        self.assert_step_on(range(1, 7), 1)
+        self.assert_step_on([1, 2, 3, 4, 5, 7], 2)
+        shutil.rmtree(f"{self.prefix}7/run/node-5")
+        self.assert_step_on([1, 2, 8, 9, 10, 11], 3)
+        self.assert_step_on([1, 2, 7, 8, 9, 10], 4)
+
     def test_hosts_keep_their_data_for_successors_that_have_not_caught_up(self):
         self.assert_step_on(range(1, 7), 1, archive=False)
         self.allocation([1, 2, 3, 4, 7, 8], 2, "1s", late=[7, 8], archive=False)

@@ -290,7 +290,10 @@ std::optional<Replacement::Latest> Replacement::latest() const {
 }
 
 bool Replacement::is_left_over(const ClusterConfig& config) const {
-  const std::vector<NodeId> own = hosts_with_data(folder_, config);
+  std::vector<NodeId> own = hosts_with_data(folder_, config);
+  // It may have taken the description, and never have started a node.
+  if (own.empty())
+    (void)this_host(config, folder_, options_.host, options_.suffix).map([&](NodeId host) { own = {host}; });
   const std::string path =
       own.empty() ? folder_.root.string() : Site{folder_, config, own}.path_on_any_host();
   // Another stage of the work may have formed it since.
