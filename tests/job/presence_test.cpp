@@ -5,6 +5,7 @@
 
 #include "job/participant.h"
 #include "support/cluster.h"
+#include "support/known_issue.h"
 
 namespace fdsm::test {
 namespace {
@@ -18,6 +19,8 @@ class Overtaken final : public Connection {
     if (event_ && std::holds_alternative<call::Checkpoint>(call)) std::exchange(event_, {})();
     if (std::holds_alternative<call::Modify>(call) && timeout != Timeout{} && timeout < writes_take)
       return {Outcome::unknown};
+    if (std::holds_alternative<call::Lock>(call) && timeout != Timeout{} && timeout < locks_take)
+      return {Outcome::unavailable};
     if (only_record_serves &&
         (std::holds_alternative<call::Lock>(call) || std::holds_alternative<call::Restore>(call)))
       return {Outcome::unavailable};
@@ -43,6 +46,7 @@ class Overtaken final : public Connection {
   }
 
   Duration writes_take{};
+  Duration locks_take{};
   bool only_record_serves = false;
 
  private:
@@ -115,6 +119,14 @@ TEST_F(Presence, LocksThatWaitForALateKeeperAreNoSignOfLife) {
   EXPECT_FALSE(job::await_sign_of_life(early, record));
   early.only_record_serves = false;
   EXPECT_EQ(job::await_sign_of_life(early, record).value().state, job::State::abandoned);
+}
+
+TEST_F(Presence, LocksThatAreOnlySlowShouldBeNoSignOfLifeEither) {
+  const job::JobRecord record = begin_job();
+  Overtaken starved{*outsider, {}};
+  starved.locks_take = outsider->lease();
+  KNOWN_ISSUE("slow-locks-revive-dead-run",
+              !job::await_sign_of_life(starved, record).value_or(record).active());
 }
 
 // Each lock is free when its turn comes, as when the hosts are restarted one after another.
