@@ -3,6 +3,7 @@
 import shutil
 import unittest
 
+from known_issue import known_issue
 from models import ModelTest, python
 from user import FDSM, Background, attempt, cluster, run, socket_of
 
@@ -239,7 +240,7 @@ class Cuts(ModelTest):
         self.job(python("""
             block.keep_file("a"), block.keep_file("b"); step = block.restore()
             os.path.exists("a") and os.path.getsize("a") or append("a", "heading,")
-            step or (append("a", "1"), append("b", "1"), block.checkpoint(1))
+            block.checkpoint(2) if step else (append("a", "1"), append("b", "1"), block.checkpoint(1))
             os.rename("a", "part"), os.rename("b", f"old/{step}"), die_once()
             """))
         self.assertEqual((self.text("part"), self.text("old/0") + self.text("old/1")), ("heading,1", "1"))
@@ -254,6 +255,16 @@ class Cuts(ModelTest):
                 os.rename("b", "new"), os.system(f"mv new b{step}"), die_once()
             """))
         self.assertEqual([self.text(name) for name in ("a1", "a2", "b1", "b2")], list("1212"))
+
+    def test_a_period_with_no_output_does_not_get_the_last_ones_through_a_temporary_name(self):
+        status, output = attempt(*self.launcher(), *python("""
+            block.keep_file("log"); step = block.restore()
+            step or (append("log", "1"), block.checkpoint(1))
+            append("log", ""), os.rename("log", "new"), os.rename("new", f"part{step}"), die_once()
+            """), cwd=self.folder)
+        self.assertEqual("".join(map(self.text, self.folder.glob("part*"))), "1")
+        with known_issue("next-rotation-refused"):
+            self.assertEqual(status, 0, output)
 
     def test_such_a_rotation_is_not_repeated_if_its_file_has_been_compressed(self):
         output = self.job(python("""

@@ -407,7 +407,7 @@ Checked<void> KeptFile::take(Attachment& self, RankStore& store, std::uint64_t s
     file_id_ = note->file_id;
   }
   kept_->has_worked = true;
-  ARRAYS_TRY(or_refusal(kept_->standing_rotation.note_checkpoint(step, file->end().length)));
+  ARRAYS_TRY(or_refusal(kept_->standing_rotation.note_checkpoint(step)));
   FileRecord record{work_, file_id_, step, file->end()};
   record.end.mark() = MoveList::mark_of(path_);
   return store.put(key_, &record, step);

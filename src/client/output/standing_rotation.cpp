@@ -66,6 +66,14 @@ bool is_start_of(const Saved& saved, const Fd& file) {
   return length <= saved.head.length;
 }
 
+/// Than came before the rotation.
+bool has_more_output(const Saved& saved, const std::filesystem::path& kept) {
+  struct stat status{};
+  if (::stat(kept.c_str(), &status) != 0 || std::cmp_less_equal(status.st_size, saved.head.unsaved))
+    return false;
+  return !is_start_of(saved, Fd{::open(kept.c_str(), O_RDONLY | O_CLOEXEC)});
+}
+
 }  // namespace
 
 Result<> StandingRotation::record(Origin origin, const ListedMove& move, const AppendedFile& rotated,
@@ -89,12 +97,12 @@ Result<bool> StandingRotation::expect_repeat(Origin restored) {
   return is_open_ ? saved.end_at(UINT64_MAX).map([] { return true; }) : false;
 }
 
-Result<> StandingRotation::note_checkpoint(std::uint64_t step, std::uint64_t length) {
+Result<> StandingRotation::note_checkpoint(std::uint64_t step) {
   if (!is_open_) return {};
   Saved saved{kept_.native()};
   const Head& head = saved.head;
   if (!saved.fd || head.ended_at != UINT64_MAX || step < head.origin.step ||
-      (step > head.step && length > head.unsaved))
+      (step > head.step && has_more_output(saved, kept_)))
     target_ = 0;
   if (target_ != 0) return {};
   if (saved.fd) FDSM_TRY(saved.end_at(std::min(step, head.ended_at)));
@@ -111,17 +119,17 @@ bool StandingRotation::is_repeated_by(std::string_view to, std::uint64_t step) c
   const Saved saved{kept_.native()};
   const Head& head = saved.head;
   if (head.has_moved_on == 0) return true;
-  const Fd file{::open(kept_.c_str(), O_RDONLY | O_CLOEXEC)};
-  const bool has_more_output = length_of(file.get()) > head.unsaved && !is_start_of(saved, file);
   // That may be a line for each start. With no copy of the saved text, only a later step rules that out.
-  return !has_more_output || (length_of(saved.fd.get()) < sizeof(Head) + head.length && step <= head.step);
+  return !has_more_output(saved, kept_) ||
+         (length_of(saved.fd.get()) < sizeof(Head) + head.length && step <= head.step);
 }
 
 bool StandingRotation::prepare_repeat() {
   const Saved saved{kept_.native()};
   if (!saved.fd) return true;
   const std::uint64_t end = sizeof(Head) + saved.head.length;
-  if (length_of(saved.fd.get()) < end) {
+  // Through a temporary name, a period with no output looks just like a repeat.
+  if (length_of(saved.fd.get()) < end || saved.head.has_moved_on != 0) {
     say("a log is not rotated a second time, since saved steps may be overwritten; to allow it, remove ",
         saved.path.data());
     return errno = EEXIST, false;
@@ -136,6 +144,7 @@ bool StandingRotation::prepare_repeat() {
   // A full disk must not leave it half rewritten.
   if (::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, length + 1) != 0 && errno != EOPNOTSUPP) return false;
   target_ = 0;
+  say(kept_.native(), " is taken to be rotated a second time, so its saved text is put back at its start");
   return copy(saved.fd, sizeof(Head), file, 0) && ::fdatasync(file.get()) == 0;
 }
 

@@ -27,7 +27,7 @@ class StandingRotation {
   [[nodiscard]] Result<bool> expect_repeat(Origin restored);
   /// A repeat is expected until one has a later step than the rotation, and more output than came before it.
   /// Attempts need not take their checkpoints at the same steps.
-  [[nodiscard]] Result<> note_checkpoint(std::uint64_t step, std::uint64_t length);
+  [[nodiscard]] Result<> note_checkpoint(std::uint64_t step);
 
   // These neither lock nor allocate.
   /// After another rotation, or a shift of the rotated file, no repeat will overwrite that.
