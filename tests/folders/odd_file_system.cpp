@@ -7,6 +7,7 @@
 //   ODD_ALIGNMENT direct writes must be aligned to so many bytes
 //   ODD_STALL     fdatasync waits while a file of that name exists
 //   ODD_FROZEN    and so do rename and unlink, in ODD_FOLDER
+//   ODD_SLOW      fdatasync takes a fifth of a second
 //   ODD_SECTORS   block N of a FILE cannot be read while FILE.bad/N exists, which a write of all of it
 //                 removes, unless it is a folder
 #include <dlfcn.h>
@@ -117,5 +118,6 @@ extern "C" int unlink(const char* name) noexcept {
 
 extern "C" int fdatasync(int fildes) {
   wait_while_there("ODD_STALL");
+  if (std::getenv("ODD_SLOW") != nullptr) ::usleep(200'000);
   return reinterpret_cast<decltype(&fdatasync)>(::dlsym(RTLD_NEXT, "fdatasync"))(fildes);
 }

@@ -68,6 +68,10 @@ class Folders(UserTest):
             self.assertTrue(json.loads(self.status("--json"))["healthy"])
             run(FDSM, "cluster", "down", "--dir", self.dir)
 
+    def test_a_new_cluster_on_slow_disks_is_healthy_once_it_is_up(self) -> None:
+        run(FDSM, "cluster", "up", *NEW, "--lease", "10s", "--dir", self.dir, env=mounted_as(slow=1))
+        self.assertTrue(json.loads(run(FDSM, "status", "--dir", self.dir, "--json"))["healthy"])
+
     def test_doctor_checks_the_disk_that_any_nodes_data_is_linked_to(self) -> None:
         with cluster(self.dir, nodes=5):
             pass

@@ -10,6 +10,17 @@
 #include "launch/story.h"
 
 namespace fdsm::launch {
+namespace {
+
+// A keeper serves before it has synced a shard's first opening, but no survey counts it until then.
+bool keepers_are_settling(Connection& connection, call::Survey share, bool founded, Timeout timeout) {
+  const Answer answer = connection.call(share, timeout);
+  const auto* health = std::get_if<Health>(&answer.report);
+  return health != nullptr &&
+         (health->crowded != 0 || (founded ? health->whole : health->serving) < health->shards);
+}
+
+}  // namespace
 
 Result<> start_nodes(const Site& site, std::span<const NodeId> nodes, Duration patience) {
   const Time deadline = boot_time() + patience;
@@ -47,8 +58,8 @@ Result<> await_service(const Site& site, Duration patience) {
   if (job::ask(*connection, share, time_until(deadline)) &&
       job::read_record(*connection, time_until(deadline))) {
     const Time limit = std::min(deadline, spreading_deadline(patience));
-    while (boot_time() < limit &&
-           keepers_are_spreading(*connection, {share.part, share.parts}, time_until(deadline)))
+    while (boot_time() < limit && keepers_are_settling(*connection, {share.part, share.parts},
+                                                       site.just_formatted, time_until(deadline)))
       std::this_thread::sleep_for(site.config.lease / 10);
     // No launcher stays to see its end.
     const Succession succession{site.notes, site.config};
