@@ -41,6 +41,7 @@ A survey, such as `fdsm status` makes, told the unseated newcomer to drop the sh
 **Cost.** One more sync on each keeper of a new cluster. Requests do not wait for it.
 A survey counts a keeper only after that sync, so a tester found `fdsm status` calling a new cluster on slow disks unavailable just after `fdsm cluster up`.
 That now waits for the syncs of its share of the shards (`test_a_new_cluster_on_slow_disks*` in `folders`).
+Other ways to start do not, so a status in those two or three syncs still says so. That has no test.
 
 ## Two slow disks that stay
 
