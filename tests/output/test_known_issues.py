@@ -72,6 +72,16 @@ class KnownIssues(ModelTest):
         with known_issue("rename-overflows-small-stack"):
             self.assertEqual(status, 0, output)
 
+    def test_the_next_rotation_to_one_name_has_only_its_own_period(self):
+        self.job(python("""
+            block.keep_file("log")
+            for step in range(block.restore() + 1, 3):
+                append("log", str(step)), step == 1 and block.checkpoint(1)
+                os.rename("log", "last"), die_once()
+            """))
+        with known_issue("rotation-joins-periods"):
+            self.assertEqual(self.text("last"), "2")
+
     def test_a_rotation_just_after_a_checkpoint_stays_if_the_next_step_is_repeated(self):
         self.job(python("""
             block.keep_file("log")
