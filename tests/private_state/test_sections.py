@@ -132,6 +132,35 @@ class Helpers(ScriptTest):
         run(*self.command(1), c_program(self.folder, source), cwd=self.folder)
         self.assertEqual(self.text(), "")
 
+    def test_a_restore_gets_its_turn_at_a_stream_that_is_locked_again_at_once(self):
+        source = """
+            static FILE* lines; static _Atomic int began, restored;
+            static void* report(void* unused) {
+              struct stat now;
+              flockfile(lines), fputs("to be cut", lines), began = 1;
+              while (!fstat(fileno(lines), &now) && now.st_size) usleep(1000);
+              for (int records = 0; !restored; ++records) {
+                if (records == 16) return creat("starved", 0600), funlockfile(lines), unused;
+                usleep(250000);
+                int is_awaited = *(_Atomic int*)lines->_lock == 2;  // The lock itself is not fair.
+                funlockfile(lines), is_awaited && usleep(250000), flockfile(lines);
+              }
+              return funlockfile(lines), unused;
+            }
+            int main(void) {
+              fdsm_t* dsm; pthread_t thread;
+              CHECK(!fdsm_attach(0, &dsm) && !fdsm_keep_file(dsm, "log") && !fdsm_restore(dsm, 0));
+              lines = fopen("log", "a"), setbuf(lines, 0);
+              for (pthread_create(&thread, 0, report, 0); !began;) usleep(1000);
+              CHECK(!fdsm_restore(dsm, 0));
+              restored = 1, pthread_join(thread, 0);
+              return fdsm_detach(dsm);
+            }"""
+        program = c_program(self.folder, "#include <fcntl.h>\n#include <sys/stat.h>\n" + source)
+        run(*self.command(1), program, cwd=self.folder)
+        with known_issue("restore-starves-for-stream"):
+            self.assertFalse((self.folder / "starved").exists())
+
     def test_a_second_flush_ends_while_a_third_thread_waits_for_ones_stream(self):
         source = """
             static fdsm_t* dsm;
