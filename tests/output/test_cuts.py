@@ -343,6 +343,15 @@ class Cuts(ModelTest):
         self.job(code, "--max-restarts", 0, status=137), self.move_output(), self.job(code, "--continue")
         self.assertEqual(self.text("new/log"), "2")
 
+    def test_a_part_that_was_filed_away_before_a_repeated_rotation_stays(self):
+        self.job(python("""
+            block.keep_file("log")
+            if block.restore() == 0:
+                append("log", "1"), os.rename("log", "old"), append("log", "2"), block.checkpoint(2)
+            os.rename("old", "filed"), os.rename("log", "old"), append("log", ""), die_once()
+            """))
+        self.assertEqual((self.text("filed"), self.text("old")), ("1", "2"))
+
     def test_an_empty_logs_rotation_that_cannot_be_taken_back_is_repeated_with_a_notice(self):
         for rotate in "os.system('mv log part')", "os.rename('log', 'x'), os.system('mv x part')":
             code = python(f"""

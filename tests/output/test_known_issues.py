@@ -43,16 +43,6 @@ class KnownIssues(ModelTest):
             with known_issue("rotated-log-repeats-steps"):
                 self.assertTrue(is_right)
 
-    def test_a_part_that_was_filed_away_before_a_repeated_rotation_stays(self):
-        self.job(python("""
-            block.keep_file("log")
-            if block.restore() == 0:
-                append("log", "1"), os.rename("log", "old"), append("log", "2"), block.checkpoint(2)
-            os.rename("old", "filed"), os.rename("log", "old"), append("log", ""), die_once()
-            """))
-        with known_issue("repeat-overwrites-filed-part"):
-            self.assertEqual((self.text("filed"), self.text("old")), ("1", "2"))
-
     def test_a_second_period_is_compressed_from_a_temporary_name_before_any_step_is_told_of(self):
         status, output = attempt(*self.launcher(), *python("""
             block.keep_file("log")

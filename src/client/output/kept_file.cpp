@@ -192,8 +192,10 @@ Result<KeptFile::Rotation> KeptFile::settle_rotations(AppendedFile& file, const 
     const RotatedFiles::Part& first = files->parts().front();
     // The repeated steps drop as many files again.
     if (first.fate == Fate::dropped && !files->is_any_lost()) return Rotation::left;
+    // A second shift would put the newer part over an older one.
+    const bool risks_a_part = repeats && files->has_shifts() && !files->is_any_lost();
     // It may have been made at the end of a period, or of the program, and then does not come again.
-    if (file.end().length == 0 && (!files->has_unsaved_text() || may_have_ended)) {
+    if (file.end().length == 0 && (may_have_ended || (!files->has_unsaved_text() && !risks_a_part))) {
       return AppendedFile::open(first.fate == Fate::found ? first.path : "", O_RDONLY)
           .and_then([&](const AppendedFile& rotated) {
             return kept_->standing_rotation.record(origin, first.rotation, rotated, end.length,

@@ -34,6 +34,8 @@ class RotatedFiles {
   [[nodiscard]] bool is_back() const { return is_back_; }
   [[nodiscard]] bool is_any_lost() const;
   [[nodiscard]] bool has_unsaved_text() const;
+  /// Whether parts from before the checkpoint have been renamed since.
+  [[nodiscard]] bool has_shifts() const { return !shifts_.empty(); }
 
   using Action = std::function<Result<>(const std::string& path)>;
   /// `bring_back` moves or copies the first part. `set_aside` gets each later one before it is removed.
