@@ -347,10 +347,10 @@ class Cuts(ModelTest):
         self.job(python("""
             block.keep_file("log")
             if block.restore() == 0:
-                append("log", "1"), os.rename("log", "old"), append("log", "2"), block.checkpoint(2)
-            os.rename("old", "filed"), os.rename("log", "old"), append("log", ""), die_once()
+                append("log", "1"), os.rename("log", "last"), append("log", "2"), block.checkpoint(2)
+            os.rename("last", "filed"), os.rename("log", "last"), append("log", ""), die_once()
             """))
-        self.assertEqual((self.text("filed"), self.text("old")), ("1", "2"))
+        self.assertEqual((self.text("filed"), self.text("last")), ("1", "2"))
 
     def test_an_empty_logs_rotation_that_cannot_be_taken_back_is_repeated_with_a_notice(self):
         for rotate in "os.system('mv log part')", "os.rename('log', 'x'), os.system('mv x part')":
