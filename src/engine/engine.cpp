@@ -227,7 +227,7 @@ struct Engine::Parts {
     keeper.commit();
     // The end of a save usually sends copies to the very nodes that lingering messages are for.
     links.hasten(!saver.awaited());
-    links.flush({saver.settled(), coherence.local().bundles_settled()}, keeper.keeping());
+    links.flush({saver.settled(), coherence.local().bundles_settled(), saver.in_doubt()}, keeper.keeping());
   }
 };
 

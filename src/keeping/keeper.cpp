@@ -404,7 +404,8 @@ bool Keeper::on(Peer from, const msg::Save& save) {
 // would otherwise choose a version that has a single copy left.
 void Keeper::confirm_saves(Peer saver, std::deque<Unconfirmed>& saves) {
   const std::uint64_t settled = links_.settled(saver).saves;
-  for (; !saves.empty() && saves.front().number < settled; saves.pop_front()) confirm(saves.front());
+  for (; !saves.empty() && saves.front().number < settled; saves.pop_front())
+    take_settled(saver, saves.front());
 }
 
 void Keeper::on(Peer from, const msg::Unsettled& unsettled) {
@@ -413,7 +414,7 @@ void Keeper::on(Peer from, const msg::Unsettled& unsettled) {
   std::erase_if(saves->second, [&](const Unconfirmed& save) {
     if (save.number >= unsettled.below || std::ranges::binary_search(unsettled.numbers, save.number))
       return false;
-    confirm(save);
+    take_settled(from, save);
     return true;
   });
 }
@@ -433,6 +434,11 @@ void Keeper::on(Peer /*from*/, const msg::SavedElsewhere& saved) {
       confirm({0, page, run.version});
     });
   }
+}
+
+// The saver may have heard of a new generation before this keeper has.
+void Keeper::take_settled(Peer saver, const Unconfirmed& save) {
+  if (save.number >= links_.settled(saver).saves_in_doubt) confirm(save);
 }
 
 void Keeper::confirm(const Unconfirmed& save) {

@@ -174,6 +174,7 @@ class Keeper {
   /// Call it before storing a version.
   void store_era(ShardId id, const KeptShard& kept);
   void confirm_saves(Peer saver, std::deque<Unconfirmed>& saves);
+  void take_settled(Peer saver, const Unconfirmed& save);
   void confirm(const Unconfirmed& save);
   void note_load(const PageVersion& subject, bool sound);
   /// Asks all the shard's keepers for it, this one too.

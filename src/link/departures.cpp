@@ -99,6 +99,7 @@ Batch Links::header(Link& link, Path path, bool prompt, bool wants_answer, bool 
               .loses_packets = packet_loss_.loses_packets(),
               .stands_aside = stands_aside(),
               .saves_settled = self_.settled.saves,
+              .saves_in_doubt = self_.settled.saves_in_doubt,
               .bundles_settled = self_.settled.bundles};
   link.lease.stamp(batch, leeway(link));
   link.numbered.stamp(batch);

@@ -170,6 +170,7 @@ void Links::receive(Batch batch) {
   link.slow_disk = batch.slow_disk;
   link.disk_in_doubt = batch.disk_in_doubt;
   link.settled.saves = std::max(link.settled.saves, batch.saves_settled);
+  link.settled.saves_in_doubt = std::max(link.settled.saves_in_doubt, batch.saves_in_doubt);
   link.settled.bundles = std::max(link.settled.bundles, batch.bundles_settled);
   if (batch.to.incarnation == context_.self.incarnation && batch.echo <= context_.now)
     take_answer(batch, link);

@@ -28,6 +28,7 @@ namespace fdsm {
 struct Settled {
   std::uint64_t saves = 0;
   std::uint64_t bundles = 0;
+  std::uint64_t saves_in_doubt = 0;
 };
 
 enum class Haste : std::uint8_t {

@@ -82,6 +82,36 @@ TEST(Resets, UnacknowledgedSaveThatAResetMissedNeverComesBack) {
 }
 
 // Each takes the other for dead, and a reset lasts longer than a steward waits to try again.
+TEST(Resets, KeepersThatMissedOneEraseNothingForASaveThatItsWriterHasGivenUp) {
+  Story story{7};
+  const std::vector<NodeId> keepers = story.keepers();
+  const std::set apart{keepers[3], keepers[4]};
+  const NodeId writer = story.bystanders()[1];
+  Process& program = story.map(writer);
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    return carries<msg::Save>(batch) && (to == keepers[0] || to == keepers[1]);
+  });
+  ASSERT_TRUE(story.write(writer, 8));
+  story.wait(Story::lease / 2);
+
+  bool writer_is_apart = true;
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    // They get its heartbeats, and so no word of the reset.
+    if (!writer_is_apart && apart.contains(to) && !(batch.numbered.empty() && batch.casual.empty()))
+      return true;
+    if (from == writer || to == writer) return writer_is_apart && !apart.contains(from == writer ? to : from);
+    return apart.contains(from) != apart.contains(to);
+  });
+  const Generation before = story.view().generation;
+  story.begin(program.write(Story::word, 9));
+  ASSERT_EQ(story.read(keepers[0], 5s), 8U);
+  ASSERT_GT(story.view().generation, before);
+  writer_is_apart = false;
+  const auto versions = [&] { return story.host(keepers[3]).disk().versions_of(Story::word.page); };
+  ASSERT_EQ(versions(), 2U);
+  EXPECT_FALSE(story.wait_until([&] { return versions() < 2; }, 1s));
+}
+
 TEST(Resets, TwoStewardsThatCannotHearEachOtherDoNotOutbidEachOtherForEver) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     Story story{7, seed};
