@@ -43,6 +43,18 @@ class KnownIssues(ModelTest):
             with known_issue("rotated-log-repeats-steps"):
                 self.assertTrue(is_right)
 
+    def test_a_full_log_whose_rotation_is_cut_short_gets_into_a_part(self):
+        self.job(python("""
+            block.keep_file("log")
+            for step in range(block.restore() + 1, 4):
+                if os.path.exists("log") and os.path.getsize("log"):
+                    os.rename("log", "new"), append("log", ""), die_once()
+                    os.system(f"cat new > part{step} && rm new")
+                append("log", str(step)), block.checkpoint(step)
+            """))
+        with known_issue("half-done-rotation-stays"):
+            self.assertEqual("".join(map(self.text, sorted(self.folder.glob("part*")))), "12")
+
     def test_a_second_period_is_compressed_from_a_temporary_name_before_any_step_is_told_of(self):
         status, output = attempt(*self.launcher(), *python("""
             block.keep_file("log")
