@@ -25,7 +25,7 @@ from the end of one window that spanned the next freeze. The scenario now waits 
 
 ## The audit
 
-[The table](../../audit/README.md#results) is of the latest run. Since lending became the default, a whole run of 150 s at a load of 140 had no fault of safety. It had seven atomics that waited
+[The latest run](audit.md) and [that at 19b145a](audit-at-19b145a.md) have their own reports. Since lending became the default, a whole run of 150 s at a load of 140 had no fault of safety. It had seven atomics that waited
 over 1 s, up to 1.4 s in the three that were printed, with no fault, at the page that all nodes of `load-disk-varied` write. It also had [one mistake of the checker's](../auditing-lending.md#wrong-guesses).
 A whole run at 73cbc6e (782 faults), and 229 more faults on `rumour` alone with default settings, had no violation.
 
