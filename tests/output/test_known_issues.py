@@ -38,8 +38,9 @@ class KnownIssues(ModelTest):
             shift(("counted/log", "counted/%d" % len([x for x in os.listdir("counted") if x.isdigit()])))
             die_once()
             """))
-        for is_right in (not (self.folder / "counted/1").exists(), self.text("shifted/2") == "0",
-                         "1" in self.text("self-timed/1"), self.text("few/log").count("4") == 1):
+        self.assertEqual(self.text("shifted/2"), "0")
+        for is_right in (not (self.folder / "counted/1").exists(), "1" in self.text("self-timed/1"),
+                         self.text("few/log").count("4") == 1):
             with known_issue("rotated-log-repeats-steps"):
                 self.assertTrue(is_right)
 
