@@ -129,6 +129,9 @@ void LockTables::handle(Table& table, Peer from, const msg::LockRequest& request
       holder->second.reclaimed = true;
       return tell_holder(table, request.name, holder->second);
     }
+    if (request.tries && holder != table.holders.end() && holder->second.reclaimed &&
+        request.kind == Ask::acquire)
+      return reply(Reply::taken);
     return request.kind == Ask::reclaim ? reply(Reply::lost) : join_line();
   }
 

@@ -13,7 +13,7 @@ ShardId Locks::shard_of(const Ticket& ticket) const {
 }
 
 void Locks::acquire(ProcessId process, CallId call, const call::Lock& lock) {
-  line_up({process, lock.name, Ask::acquire, call, context_.now, lock.thread});
+  line_up({process, lock.name, Ask::acquire, call, context_.now, lock.thread, lock.tries});
 }
 
 void Locks::line_up(const Ticket& wanted) {
@@ -30,7 +30,7 @@ bool Locks::must_stand_aside(const Ticket& ticket) const {
 
 void Locks::put_off(std::uint64_t number, Ticket& ticket) {
   put_off_.push_back({ticket.process, ticket.name, Ask::acquire, std::exchange(ticket.call, std::nullopt),
-                      ticket.asked_at, ticket.thread});
+                      ticket.asked_at, ticket.thread, ticket.tries});
   ask(number, ticket, Ask::cancel);
 }
 
@@ -68,7 +68,7 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
                                  context_.now - ticket.asked_at, std::exchange(ticket.section, {}),
                                  ticket.ask == Ask::acquire && ticket.name.space == LockSpace::program &&
                                      users_.yields(ticket.process, ticket.thread),
-                                 context_.interval(tenancy->view)});
+                                 context_.interval(tenancy->view), ticket.tries});
   }
   if (ticket.ask != Ask::acquire || !ticket.confirmed || !tenancies_.leased(shard_of(ticket))) return;
   INVARIANT(ticket.call && tenancy->writer,
@@ -259,7 +259,8 @@ void Locks::on(Peer /*from*/, const msg::LockReply& reply) {
         ended.name.space == LockSpace::program && tenancy->view.rewind.number > ended.rewind;
     users_.lock_lost(ended.process, ended.name, restored);
   } else if (ended.call) {
-    users_.finish(*ended.call, {});
+    const bool taken = reply.kind == Reply::taken;
+    users_.finish(*ended.call, taken ? Answer{Outcome::unavailable, call::Lock::taken} : Answer{});
   }
 }
 

@@ -93,6 +93,7 @@ class Locks final : public Occupant {
     std::optional<CallId> call;
     Time asked_at{};
     std::uint32_t thread = 0;
+    bool tries = false;
     bool sent = false;       ///< In this generation, as is the next.
     bool confirmed = false;  ///< The steward has said that it is the holder.
     bool parked = false;     ///< And that it has only its place.

@@ -92,6 +92,9 @@ struct Sync {
 struct Lock {
   LockName name;
   std::uint32_t thread = 0;  ///< Tells a nested lock from one that begins another section of the process.
+  /// It does not wait behind a holder that has been heard from, and is then `unavailable` with `taken`.
+  bool tries = false;
+  static constexpr std::uint64_t taken = 1;
 };
 /// Finishes the process's operations first, and saves all that it has stored or loaded.
 struct Unlock {

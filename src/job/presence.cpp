@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <cstring>
-#include <set>
 
 #include "record/placement.h"
 #include "system/clock.h"
@@ -39,15 +38,18 @@ bool present_here(const Connection& connection, std::uint32_t run) {
   return folder && ::fcntl(folder.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
-Tried<> await_shards_of_locks(Connection& connection, const JobRecord& record) {
-  const Layout& layout = connection.layout();
-  std::set<ShardId> shards;
-  for (const NodeId host : members(record.launchers))
-    shards.insert(layout.shard_of(layout.lock_page(presence_lock(record.run, host))));
-  for (const ShardId shard : shards)
-    JOB_TRY(ask(connection, call::Restore{.part = raw(shard), .parts = layout.shards()},
-                lock_patience(connection)));
-  return {};
+/// Only a steward's word counts, either way. A call that times out may merely be slow.
+Tried<bool> has_a_launcher(Connection& connection, const JobRecord& record) {
+  if (present_here(connection, record.run)) return true;
+  for (const NodeId host : members(record.launchers)) {
+    const LockName lock = presence_lock(record.run, host);
+    const Answer answer = connection.call(call::Lock{.name = lock, .tries = true}, lock_patience(connection));
+    if (answer.outcome == Outcome::unavailable && answer.value == call::Lock::taken) return true;
+    if (answer.outcome != Outcome::ok && answer.outcome != Outcome::holder_died)
+      return tl::unexpected{connection.usable() ? Outcome::unavailable : answer.outcome};
+    connection.let_go(lock);
+  }
+  return false;
 }
 
 }  // namespace
@@ -98,21 +100,17 @@ Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& rec
 }
 
 Tried<JobRecord> await_sign_of_life(Connection& connection, const JobRecord& record) {
-  // After a power cut, a lock that nobody holds cannot be had until its shard's last keeper is back.
-  if (!present_here(connection, record.run)) {
-    if (const Tried<> serving = await_shards_of_locks(connection, record); !serving) {
-      auto now = read_record(connection, lock_patience(connection));
-      if (!now || now->revision != record.revision) return now;
-      return tl::unexpected{Outcome::unavailable};
-    }
-  }
   const Time until = boot_time() + lock_patience(connection);
   const auto slice = std::chrono::ceil<Timeout>(std::max<Duration>(connection.lease() / 4, 200ms));
-  for (;;) {
+  do {
     JOB_TRY(close_if_abandoned(connection, record, slice, lock_patience(connection)));
     auto now = read_record(connection, lock_patience(connection));
-    if (!now || now->revision != record.revision || boot_time() >= until) return now;
-  }
+    if (!now || now->revision != record.revision) return now;
+  } while (boot_time() < until);
+  const Tried<bool> lives = has_a_launcher(connection, record);
+  if (lives == false) return close_abandoned(connection, record, lock_patience(connection));
+  auto now = read_record(connection, lock_patience(connection));
+  return lives || !now || now->revision != record.revision ? now : tl::unexpected{lives.error()};
 }
 
 Tried<JobRecord> current_job(Connection& connection, Timeout timeout) {

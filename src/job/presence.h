@@ -25,8 +25,8 @@ namespace fdsm::job {
 /// Both of those. The `timeout` is for the change.
 [[nodiscard]] Tried<JobRecord> close_if_abandoned(Connection& connection, const JobRecord& record,
                                                   Timeout patience, Timeout timeout = {});
-/// The record once it has changed, been closed as abandoned, or outlasted any dead launcher's lock. It is
-/// unavailable while those locks' shards do not serve.
+/// The record once it has changed, been closed as abandoned, or a launcher's lock has outlasted any dead
+/// one's. It is unavailable while no steward says whether those locks are held.
 [[nodiscard]] Tried<JobRecord> await_sign_of_life(Connection& connection, const JobRecord& record);
 /// The record, after that check. `active()` then says whether a job is running.
 [[nodiscard]] Tried<JobRecord> current_job(Connection& connection, Timeout timeout = {});

@@ -5,7 +5,6 @@
 
 #include "job/participant.h"
 #include "support/cluster.h"
-#include "support/known_issue.h"
 
 namespace fdsm::test {
 namespace {
@@ -125,8 +124,20 @@ TEST_F(Presence, LocksThatAreOnlySlowShouldBeNoSignOfLifeEither) {
   const job::JobRecord record = begin_job();
   Overtaken starved{*outsider, {}};
   starved.locks_take = outsider->lease();
-  KNOWN_ISSUE("slow-locks-revive-dead-run",
-              !job::await_sign_of_life(starved, record).value_or(record).active());
+  EXPECT_FALSE(job::await_sign_of_life(starved, record).value_or(record).active());
+}
+
+TEST_F(Presence, LocksThatAreSlowerThanAnyPatienceDecideNothing) {
+  const job::JobRecord record = begin_job();
+  Overtaken starved{*outsider, {}};
+  starved.locks_take = 10 * outsider->lease();
+  EXPECT_FALSE(job::await_sign_of_life(starved, record));
+}
+
+TEST_F(Presence, AStewardSaysThatALaunchersLockIsHeld) {
+  const job::JobRecord record = begin_job();
+  ASSERT_TRUE(job::ask(*launcher, call::Lock{job::presence_lock(record.run, NodeId{hosts - 1})}));
+  EXPECT_TRUE(job::await_sign_of_life(*outsider, record).value().active());
 }
 
 // Each lock is free when its turn comes, as when the hosts are restarted one after another.

@@ -27,6 +27,7 @@ struct LockRequest {
   SectionReport section;       ///< With a release.
   bool yields = false;         ///< It waits for those who are parked ahead of it.
   std::uint32_t interval = 0;  ///< The sender's. The steward may not know that a checkpoint has begun.
+  bool tries = false;          ///< As in call::Lock.
 };
 
 /// The receiver is about to get the lock, and will probably write these pages. Only a hint.
@@ -38,7 +39,7 @@ struct Upcoming {
 };
 
 struct LockReply {
-  enum class Kind : std::uint8_t { held, held_after_death, lost, released, parked };
+  enum class Kind : std::uint8_t { held, held_after_death, lost, released, parked, taken };
   Generation generation{};
   Kind kind = Kind::held;
   LockName name;
