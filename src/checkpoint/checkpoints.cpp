@@ -270,7 +270,8 @@ Task Checkpoints::commit(std::uint64_t step, Saving saving, Purpose purpose, boo
                        .lent = saving != Saving::unlent,
                        .for_restore = purpose.kind == Purpose::Kind::restore,
                        .cadence = pacer_.note_saved(),
-                       .stops = stops};
+                       .stops = stops,
+                       .unchanged = !context_.changed_block && !meetings_.others_object(Lane::background)};
     const Procedure::Change if_running = std::bind_front(&Checkpoints::change, this, std::ref(write_back_));
     const Procedure::Check check = std::bind_front(&Checkpoints::await_check, this);
     co_await write_back_.commit(commit, /*others_write=*/restored_in_ != context_.attempt, if_running, check);
@@ -281,7 +282,9 @@ Task Checkpoints::commit(std::uint64_t step, Saving saving, Purpose purpose, boo
   if (stops) co_await write_back_.make(ring);
   // Without the leader this meeting never ends, and the launchers end the ranks where they are.
   while (stops) co_await write_back_.pause();  // NOLINT(*-infinite-loop): until the attempt has ended.
-  meetings_.meet(tally_of(rank_, purpose), Lane::background);
+  Tally ours = tally_of(rank_, purpose);
+  ours.objection = context_.changed_block;
+  meetings_.meet(std::move(ours), Lane::background);
   while (meetings_.passed(Lane::background) == nullptr) co_await write_back_.pause();
 }
 
@@ -339,6 +342,7 @@ Task Checkpoints::restore() {
   users_.ranks_restored(number);
   restore_ = number;
   restored_in_ = context_.attempt;
+  context_.changed_block = false;
   if (std::exchange(context_.unannounced, 0) != 0) coherence_.local().retry_stalled();
   call_.answer.value = step;
 }

@@ -70,6 +70,13 @@ bool Meetings::others_have_come(Lane lane) const {
          (tree.rounds.empty() || std::ranges::all_of(tree.rounds.front().sources, has_come));
 }
 
+bool Meetings::others_object(Lane lane) const {
+  const Series& own = series(lane);
+  return std::ranges::any_of(own.arrivals.at((own.passed + 1) % 2), [&](const auto& entry) {
+    return has_arrived(own, entry.first) && entry.second.tally.objection;
+  });
+}
+
 void Meetings::advance(Series& series) {
   if (series.passed == series.reached) return;
   const Course& course = *series.course;

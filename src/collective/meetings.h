@@ -32,6 +32,8 @@ class Meetings {
   /// For the job's lowest node, before it goes to the lane's next meeting: that waits for no other. Not for
   /// Lane::calls, which alone changes its shape.
   [[nodiscard]] bool others_have_come(Lane lane) const;
+  /// Once they have: whether any of them has brought an objection.
+  [[nodiscard]] bool others_object(Lane lane) const;
 
   [[nodiscard]] const Course& tree() const { return courses_.at(tree_shape); }
   /// Every node gives the same.

@@ -73,7 +73,6 @@ void note_checkpoint(JobRecord& record, std::uint64_t step, bool lent) {
   record.changes_at_checkpoint = record.block.changes;
   if (record.has_checkpoint && record.filling == 0 && step <= record.step)
     record.steps_before += record.step - step + 1;
-  record.stalls = 0;
   record.step = step;
   record.has_checkpoint = true;
 }
@@ -553,6 +552,7 @@ Verdict on(JobRecord& record, const Commit& event) {
   if (event.by_restorer && !record.loading()) record.stake = {};
   if (!alone) record.stake = record.stake_of_last_job();
   if (record.half_filled() && !event.for_restore) set_block(record, Block::held);
+  if (!event.unchanged || !record.has_checkpoint || event.step != record.step) record.stalls = 0;
   note_checkpoint(record, event.step, event.lent);
   record.cadence = event.cadence.value_or(record.cadence);
   record.rewinding = event.for_restore;

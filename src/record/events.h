@@ -231,6 +231,7 @@ struct Commit {
   std::optional<Cadence> cadence{};  ///< If the job calls fdsm_step.
   bool stops = false;                ///< No rank has gone on from it, because the run is to stop.
   bool by_restorer = false;  ///< A process outside any job that has restored, and so took the job's place.
+  bool unchanged = false;    ///< No node of the job has saved a page since its restore.
 };
 
 /// A process outside any job goes back to the checkpoint, or takes the first. That gives the last job up.

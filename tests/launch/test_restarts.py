@@ -109,10 +109,23 @@ class Stalls(JobTest):
         code = "import fdsm, os; block = fdsm.attach(); block.checkpoint(block.restore())\n"
         code += "log = open('starts', 'ab', 0); log.write(b'.'); log.tell() > 2 or os.kill(os.getpid(), 9)"
         attempt(*self.command(1, "--max-restarts", 1), sys.executable, "-c", code, cwd=self.folder)
-        starts = (self.folder / "starts").stat().st_size
-        self.assertGreaterEqual(starts, 2)
-        with known_issue("repeated-checkpoint-restarts-for-ever"):
-            self.assertEqual(starts, 2)
+        self.assertEqual((self.folder / "starts").stat().st_size, 2)
+
+    def starts(self, before: str, between: str) -> int:
+        """Of a job that saves step 0 twice in each attempt, and is killed in its first four."""
+        code = f"import fdsm, numpy, os; block = fdsm.attach(); {before}; block.restore()\n"
+        code += f"{between}\nblock.checkpoint(0); block.checkpoint(0); log = open('starts', 'ab', 0)\n"
+        code += "block.rank != 0 or (log.write(b'.') and log.tell() > 4) or os.kill(os.getpid(), 9)\n"
+        code += "block.barrier()"
+        attempt(*self.command(7, "--max-restarts", 1), sys.executable, "-c", code, cwd=self.folder)
+        return (self.folder / "starts").stat().st_size
+
+    def test_nor_is_it_with_protected_variables_or_stores_of_the_same_bytes(self) -> None:
+        protects = "own = numpy.ones(9); block.protect('own', own)"
+        self.assertEqual(self.starts(protects, "block.map()[4096 * block.rank] = 1"), 2)
+
+    def test_new_work_of_one_rank_under_the_same_number_is_progress(self) -> None:
+        self.assertEqual(self.starts("pass", "if block.rank == 6: block.map()[0] += 1"), 5)
 
 
 class Restarts(JobTest):
