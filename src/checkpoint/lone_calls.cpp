@@ -161,7 +161,9 @@ Task LoneCalls::take(Lone& lone) {
 
   co_await lone.cut(Procedure::Saving::unlent);
   co_await lone.replicate(Procedure::Saving::unlent);
-  job::Commit commit{.step = lone.call.purpose.argument, .by_restorer = last_restorer_ == lone.process};
+  job::Commit commit{.step = lone.call.purpose.argument,
+                     .by_restorer = last_restorer_ == lone.process,
+                     .way_back = lone.call.way_back};
   const Procedure::Change if_allowed = std::bind_front(&LoneCalls::change, this, std::ref(lone));
   const Procedure::Check check = [&] { return await_check(lone); };
   co_await lone.commit(commit, /*others_write=*/true, if_allowed, check);

@@ -54,11 +54,10 @@ class Loader {
     // They are only tried here, since prepare() cannot take its checkpoint with a lock.
     FDSM_TRY(hold_locks());
     job::give_locks_back(session_.connection(), plan_.broken_locks, timeout());
-    const JobRecord before = record_;
     FDSM_TRY(prepare());
     if (record_.attempt != planned.attempt) return fail("a job has started meanwhile");
     job::CancelLoad cancel{.found = record_.block.now, .target = record_.load.target};
-    if (has_only_our_checkpoint(before)) cancel.before_checkpoint = before.contents;
+    if (has_way_back_ && !record_.has_checkpoint) cancel.before_checkpoint = record_.contents;
     FDSM_TRY(close_block());
     // Others could write, and create arrays, until now.
     if (const Result<> known = check_names().and_then([&] { return find_step(); }).and_then(hold_locks);
@@ -94,9 +93,11 @@ class Loader {
   [[nodiscard]] job::Seen seen() const { return job::Seen::in(record_); }
 
   /// The same holds for this, however long the process or its node is paused.
-  Result<> checkpoint(std::uint64_t step) {
-    const call::Checkpoint take{
-        {.kind = Purpose::Kind::checkpoint, .argument = step}, record_.milestones(), true};
+  Result<> checkpoint(std::uint64_t step, bool way_back = false) {
+    const call::Checkpoint take{.purpose = {.kind = Purpose::Kind::checkpoint, .argument = step},
+                                .follows = record_.milestones(),
+                                .only_then = true,
+                                .way_back = way_back};
     FDSM_TRY(in_words(job::ask(session_.connection(), take, timeout())));
     return {};
   }
@@ -169,23 +170,15 @@ class Loader {
     } else if (!record_.has_checkpoint && !is_partly_loaded(record_.block.now) &&
                !record_.left_unrestorable()) {
       // Something to go back to, if this load is cut short.
-      FDSM_TRY(checkpoint(0));
+      FDSM_TRY(checkpoint(0, /*way_back=*/true));
+      has_way_back_ = true;
       FDSM_TRY(take(job::read_record(session_.connection(), timeout())));
     }
     return {};
   }
 
-  /// Nobody else has taken one or gone back to it, nor begun to go back.
-  [[nodiscard]] bool has_only_our_checkpoint(const JobRecord& before) const {
-    if (before.has_checkpoint || before.left_unrestorable() ||
-        (record_.block.now != Block::settled && record_.block.now != Block::keeping))
-      return false;
-    const auto after = job::apply(before, job::Commit{});
-    return after && record_.has_checkpoint && record_.milestones() == after->milestones();
-  }
-
   Result<> close_block() {
-    FDSM_TRY(change(job::BeginLoad{seen(), target()}));
+    FDSM_TRY(change(job::BeginLoad{seen(), target(), has_way_back_}));
     FDSM_TRY(in_words(arrays::Stamp::note_load(session_.cluster())));
     // Every node has then heard, and has no write under way, not even an earlier load's.
     FDSM_TRY(in_words(job::ask(session_.connection(), call::Flush{}, timeout())));
@@ -266,6 +259,7 @@ class Loader {
   Plan plan_;
   const DataSession& session_;
   JobRecord record_;
+  bool has_way_back_ = false;
 };
 
 /// An image has the highest number for no step.

@@ -148,6 +148,7 @@ struct Checkpoint {
   std::uint64_t process = 0;   ///< As in Keeps.
   std::uint32_t checks = 0;    ///< So far. Outside a job, each is given twice the time of the one before.
   bool has_functions = false;  ///< They run only once, so no section of the process may come after them.
+  bool way_back = false;       ///< As in job::Commit.
 };
 /// For a rank that has no credit for its next step: see Pacer. Answers with what that step is.
 struct Step {

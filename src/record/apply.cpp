@@ -548,6 +548,12 @@ Verdict on(JobRecord& record, const Commit& event) {
   // A shard that ran the restore later would drop this checkpoint's versions.
   if (alone && (record.rewinding || record.held() || record.erasing())) return overtaken;
   if (alone) pass_to_outsiders(record);
+  if (event.way_back && !record.has_checkpoint) {
+    record.checkpoint += numbers_unless_lent;
+    record.changes_at_checkpoint = record.block.changes;
+    if (record.block.now == Block::keeping) set_block(record, Block::settled);
+    return accepted;
+  }
   if (alone) record.filling = 0;
   if (event.by_restorer && !record.loading()) record.stake = {};
   if (!alone) record.stake = record.stake_of_last_job();
@@ -629,6 +635,14 @@ Verdict on(JobRecord& record, const BeginLoad& event) {
   if (!record.loading())
     record.load = {.names = record.erasing() ? Load::Names::replaced : Load::Names::kept};
   record.load.target = event.target;
+  if (event.has_way_back && !record.has_checkpoint) {
+    extend_legs(record);
+    record.has_checkpoint = true;
+    record.at_start = false;
+    record.filling = 0;
+    record.step = 0;
+    give_up(record);
+  }
   settle(record);
   set_block(record, Block::loading);
   ++record.block.changes;  // Also after another load, whose last change may still be on its way.

@@ -232,6 +232,8 @@ struct Commit {
   bool stops = false;                ///< No rank has gone on from it, because the run is to stop.
   bool by_restorer = false;  ///< A process outside any job that has restored, and so took the job's place.
   bool unchanged = false;    ///< No node of the job has saved a page since its restore.
+  /// A load takes the block's first. It counts as a checkpoint only from that load's BeginLoad.
+  bool way_back = false;
 };
 
 /// A process outside any job goes back to the checkpoint, or takes the first. That gives the last job up.
@@ -274,6 +276,7 @@ struct Seen {
 struct BeginLoad {
   Seen seen;
   std::uint32_t target = 0;
+  bool has_way_back = false;  ///< Nothing has come between that Commit and `seen`.
 };
 /// It has written nothing, and the block is again as it was `found`.
 struct CancelLoad {

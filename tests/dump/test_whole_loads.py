@@ -111,6 +111,20 @@ class WholeLoads(Loads):
             block["done"][0] = 100
         self.assertIn("done 110.", self.job(10))
 
+    def test_nor_does_one_that_is_killed_at_any_moment_before_it_has_closed_the_block(self) -> None:
+        for wait in itertools.count(1):
+            self.cluster = self.folder / f"cluster-{wait}"
+            with cluster(self.cluster, nodes=5):
+                with self.stopped("load", "--array", "wind", "wind.npy", wait=wait) as load:
+                    self.assertIsNotNone(load)
+                    time.sleep(0.2)
+                code = "block.array('done', (1,), 'int64')[0] = 100; block.sync()"
+                with python_on(self.cluster, 3, code) as writer:
+                    status, output = writer.finish()
+                if status != 0:
+                    return self.assertIn(REFUSAL, output)
+                self.assertIn("done 110.", self.job(10), wait)
+
     def test_a_program_that_attached_earlier_reads_no_part_of_a_load(self) -> None:
         self.fdsm("load", "--array", "ice", "1.npy")
         with fdsm.attach(socket_of(self.cluster, 3)) as block:
