@@ -288,8 +288,9 @@ void Keeper::on(Peer from, const msg::Open& open) {
     answer_waiting(open.shard, *kept);
     // Once the shard is called whole, the leaver may be switched off, so no start may wait for it.
     const msg::Accepted caught_up{open.shard, generation, true};
-    if (kept->opening_ticket > committed_) return reply_when_durable(from.node, caught_up);
-    links_.post(from.node, caught_up);
+    const bool syncs = kept->opening_ticket > committed_;
+    links_.post(from.node, msg::Accepted{open.shard, generation, true, syncs});
+    if (syncs) reply_when_durable(from.node, caught_up);
   } else if (open.mended && generation >= std::max(kept->promised, directory_.view(open.shard).generation) &&
              generation > kept->shelf.recorded().generation) {
     // The record stays, so that nobody can revive the old set of keepers through this one.

@@ -146,7 +146,8 @@ void Reset::on(Peer from, const msg::Accepted& accepted) {
   Member* member = this->member(from.node);
   if (member == nullptr) return;
   member->accepted = member->accepted || member->peer == from || phase_ == Phase::open;
-  if (accepted.counts) member->caught_up = from.incarnation;
+  if (accepted.counts) member->serves = from.incarnation;
+  if (accepted.counts && !accepted.syncs_opening) member->caught_up = from.incarnation;
 }
 
 template <class Done>
@@ -629,6 +630,14 @@ void Reset::advance(const Shelf& shelf, std::size_t shares) {
 
 std::vector<PageId> Reset::copyless() const {
   return phase_ == Phase::open && mending_ ? mending_->copyless() : std::vector<PageId>{};
+}
+
+std::vector<Peer> Reset::serving() const {
+  std::vector<Peer> peers;
+  for (const Member& member : members_) {
+    if (member.serves != Incarnation{}) peers.push_back({member.peer.node, member.serves});
+  }
+  return peers;
 }
 
 std::vector<Peer> Reset::caught_up() const {

@@ -48,6 +48,8 @@ class Reset {
   }
   /// Keepers that have confirmed that they count in this generation.
   [[nodiscard]] std::vector<Peer> caught_up() const;
+  /// Those, and the keepers that only have an opening left to sync.
+  [[nodiscard]] std::vector<Peer> serving() const;
   /// As in Health.
   [[nodiscard]] std::vector<PageId> copyless() const;
   /// That seat's keeper was there when the versions were counted.
@@ -63,7 +65,8 @@ class Reset {
     std::optional<msg::Sealed> sealed;
     bool reported = false;
     bool accepted = false;
-    Incarnation caught_up{};
+    Incarnation serves{};
+    Incarnation caught_up{};  ///< And its opening is on its disk.
 
     [[nodiscard]] bool answered() const { return peer.incarnation != Incarnation{}; }
   };

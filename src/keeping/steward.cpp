@@ -477,7 +477,8 @@ void Steward::on(Peer from, const msg::Inquire& inquiry) {
   if (reset != nullptr && reset->generation() == view.generation) {
     standing.mended =
         reset->mended() && watches_[shard].due_since == never && !keeper_.misses_a_writer(*kept);
-    standing.present = reset->caught_up();
+    standing.present = reset->serving();
+    standing.mended = standing.mended && standing.present == reset->caught_up();
     standing.copyless = reset->copyless();
   } else {
     for (const Seat& seat : view.seats) standing.present.push_back(links_.peer(seat.node));

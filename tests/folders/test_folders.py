@@ -8,7 +8,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, own_subnet, run
+from user import BUILD, FDSM, Argument, Background, UserTest, attempt, cluster, own_subnet, python_on, run
 
 NEW: list[Argument] = ["-n", 5, "--size", "4M"]
 OTHER_VERSION = """
@@ -71,6 +71,13 @@ class Folders(UserTest):
     def test_a_new_cluster_on_slow_disks_is_healthy_once_it_is_up(self) -> None:
         run(FDSM, "cluster", "up", *NEW, "--lease", "10s", "--dir", self.dir, env=mounted_as(slow=1))
         self.assertTrue(json.loads(run(FDSM, "status", "--dir", self.dir, "--json"))["healthy"])
+
+    def test_one_that_serves_is_not_called_unavailable_while_its_openings_are_synced(self) -> None:
+        up = FDSM, "cluster", "up", "--no-wait", *NEW, "--lease", "10s", "--dir", self.dir
+        run(*up, env=mounted_as(slow=1))
+        with python_on(self.dir, 0, "") as reader:
+            self.assertEqual(reader.finish()[0], 0)
+        self.assertNotIn("unavailable", attempt(FDSM, "status", "--dir", self.dir)[1])
 
     def test_doctor_checks_the_disk_that_any_nodes_data_is_linked_to(self) -> None:
         with cluster(self.dir, nodes=5):

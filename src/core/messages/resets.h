@@ -112,6 +112,7 @@ struct Accepted {
   ShardId shard{};
   Generation generation{};
   bool counts = false;
+  bool syncs_opening = false;  ///< It serves, but the shard is not whole until it says so again.
 };
 
 struct Open {
