@@ -27,6 +27,11 @@ Result<> check_change(const ClusterConfig& running, const ClusterConfig& wanted)
                               running.name(static_cast<NodeId>(before->second)), node));
     }
   }
+  for (std::size_t node = 0; node < running.hosts.size(); ++node) {
+    const HostConfig &before = running.hosts[node], &after = wanted.hosts[node];
+    if (before.address != after.address || before.port != after.port)
+      return fail("an address or a port can change only while all nodes are down");
+  }
   if (wanted.founders_grouping() != running.founders_grouping()) {
     return fail("which founders share a domain or an address is fixed at formatting");
   }

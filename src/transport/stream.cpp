@@ -217,7 +217,7 @@ Result<> Stream::read_greeting(wire::Bytes& input) {
   const wire::Greeting ours = own_greeting();
   // A mismatched fdsm is greeted too, so that it can name the cause in its own log.
   if (!dialled_ && theirs.magic == ours.magic) context_.to_send.append(wire::bytes_of(ours));
-  if (auto matching = wire::check_greeting(ours, theirs); !matching) {
+  if (auto matching = wire::check_greeting(own_greeting(theirs.listed), theirs); !matching) {
     std::ignore = transmit();
     return matching;
   }
@@ -262,13 +262,13 @@ Result<> Stream::deliver_frames(wire::Bytes plain) {
   return {};
 }
 
-wire::Greeting Stream::own_greeting() const {
+wire::Greeting Stream::own_greeting(std::size_t most_listed) const {
   wire::Greeting greeting = context_.greeting;
   greeting.to = peer_;
-  const auto [low, high] = std::minmax({raw(greeting.from), raw(peer_)});
-  if (high < context_.hosts.size()) {
-    const std::uint64_t both = std::uint64_t{context_.hosts[low].name} << 32 | context_.hosts[high].name;
-    greeting.addresses = static_cast<std::uint32_t>(scramble(both)) | 1U;
+  greeting.listed = static_cast<std::uint16_t>(std::min(most_listed, context_.hosts.size()));
+  for (const Host& host : std::span{context_.hosts}.first(greeting.listed)) {
+    greeting.addresses =
+        static_cast<std::uint32_t>(scramble(std::uint64_t{greeting.addresses} << 32 | host.name));
   }
   return greeting;
 }

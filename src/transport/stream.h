@@ -110,7 +110,7 @@ class Stream final : private Bell::Listener {
   [[nodiscard]] Result<> read_hello(wire::Bytes input);
   [[nodiscard]] Result<> read_records(wire::Bytes input);
   [[nodiscard]] Result<> deliver_frames(wire::Bytes plain);
-  [[nodiscard]] wire::Greeting own_greeting() const;
+  [[nodiscard]] wire::Greeting own_greeting(std::size_t most_listed = SIZE_MAX) const;
   [[nodiscard]] Result<> transmit();
   [[nodiscard]] Result<> pass_on(wire::Bytes bytes);
   [[nodiscard]] Result<> drain_backlog();

@@ -29,10 +29,10 @@ Result<> check_greeting(const Greeting& ours, const Greeting& theirs) {
   if (theirs.grouped != ours.grouped) return differs("value of `grouped`");
   if (theirs.durability != ours.durability) return differs("durability");
   if (theirs.to != ours.from || theirs.from != ours.to) return differs("host list");
-  if (theirs.addresses != ours.addresses && theirs.addresses != 0 && ours.addresses != 0)
+  if (theirs.listed == ours.listed && theirs.addresses != ours.addresses)
     return fail(
-        "its cluster.toml has another address for it or for this node; give every host the same file, unless "
-        "it is of a copy of this cluster");
+        "its cluster.toml has another address for some node; give every host the same file, unless it is of "
+        "a copy of this cluster");
   return {};
 }
 

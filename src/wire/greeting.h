@@ -21,8 +21,8 @@ struct Greeting {
   std::uint16_t version = protocol_version;
   NodeId from{};
   std::uint32_t fingerprint = 0;
-  /// A digest of what the sender's host list has under both numbers, or zero if it lacks one. It tells a
-  /// copy whose addresses were edited from the cluster, where the two list one host.
+  /// A digest of all addresses and ports in the sender's host list, or zero from an observer. It tells a copy
+  /// whose addresses were edited from the cluster. Lists only grow, so the end with the longer one compares.
   std::uint32_t addresses = 0;
   std::uint64_t cluster = 0;
   std::uint32_t move = 0;  ///< As in cluster.toml. A copy that has moved has the same id and key.
@@ -30,8 +30,9 @@ struct Greeting {
   std::uint32_t pages = 0;
   Duration lease{};
   std::uint16_t founders = 0;
-  std::uint16_t grouped = 0;
-  std::uint16_t durability = 0;
+  std::uint16_t listed = 0;  ///< How many nodes `addresses` has.
+  std::uint8_t grouped = 0;
+  std::uint8_t durability = 0;
   NodeId to{};
 };
 static_assert(sizeof(Greeting) == 48 && std::has_unique_object_representations_v<Greeting>);

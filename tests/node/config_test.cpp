@@ -144,10 +144,12 @@ TEST_F(Config, RunningNodesAreNotRenumbered) {
 TEST_F(Config, FoundersCanMoveButNotRegroup) {
   ClusterConfig edited = config;
   for (HostConfig& host : edited.hosts) host.address = "elsewhere";
-  EXPECT_TRUE(check_change(config, edited));
+  EXPECT_THAT(cause_of(check_change(config, edited)), HasSubstr("while all nodes are down"));
   EXPECT_EQ(store_identity(edited, NodeId{0}), store_identity(config, NodeId{0}));
   edited.hosts[3].domain = "rack 2";
-  EXPECT_THAT(cause_of(check_change(config, edited)), HasSubstr("fixed at formatting"));
+  ClusterConfig regrouped = config;
+  regrouped.hosts[3].domain = "rack 2";
+  EXPECT_THAT(cause_of(check_change(config, regrouped)), HasSubstr("fixed at formatting"));
   EXPECT_NE(store_identity(edited, NodeId{0}), store_identity(config, NodeId{0}));
 }
 

@@ -512,7 +512,7 @@ TEST_P(Transports, AndOneWhoseOtherAddressesWereEditedByHand) {
   b.transport->send(NodeId{0}, batch_from(1, 1));
   ASSERT_TRUE(
       eventually([&] { return !a.received.empty() || a.log.find("a copy of") != std::string::npos; }));
-  KNOWN_ISSUE("edited-copy-shares-hosts", a.received.empty());
+  EXPECT_TRUE(a.received.empty());
 }
 
 TEST_P(Transports, AWrongVersionIsNamedAtBothEnds) {
