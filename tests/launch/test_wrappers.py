@@ -143,11 +143,10 @@ class Wrappers(Wrapped):
         status, output = attempt(*self.command(1, "--fresh"), "true")
         self.assertEqual((status, "does not record this job as done" in output), (0, True), output)
 
-    def test_a_driver_that_starts_no_process_still_gives_its_own_status(self):
+    def test_a_driver_that_starts_no_process_fails_too(self):
         driver = "import os; os.path.exists('missing') and os.system('./missing')"
         status, output = attempt(*self.command(1), sys.executable, "-c", driver)
-        with known_issue("wrapper-hides-missing-program"):
-            self.assertNotEqual(status, 0, output)
+        self.assertNotEqual(status, 0, output)
 
     def test_one_that_dies_before_it_first_attaches_is_no_success(self):
         for end, status in ("os.kill(os.getpid(), 9)", 137), ("exit(4)", 4), ("os._exit(0)", 1), ("pass", 1):

@@ -139,13 +139,11 @@ void Process::signal_group(int number) const {
 bool Process::stopped() const { return is_stopped(pid_); }
 
 bool Process::was_wrapper() const {
-  constexpr int fields_to_faults_of_children = 9;
-  const std::string status = read_file(fmt::format("/proc/{}/stat", pid_)).value_or("");
-  const std::size_t name_end = status.rfind(')');
-  std::istringstream fields{status.substr(name_end + 1)};
-  std::string faults = "0";
-  for (int field = 0; field < fields_to_faults_of_children; ++field) fields >> faults;
-  return faults != "0" || status.substr(0, name_end).ends_with("sh");
+  // People give these to try a cluster, and none can start a program and then exit.
+  constexpr auto trials = std::to_array<std::string_view>(
+      {"true", "hostname", "uname", "date", "echo", "printenv", "env", "pwd", "cat", "sleep"});
+  const std::string name = read_file(fmt::format("/proc/{}/comm", pid_)).value_or("");
+  return std::ranges::count(trials, name.substr(0, name.find('\n'))) == 0;
 }
 
 bool Process::ends_within(Duration patience) const {
