@@ -770,12 +770,19 @@ class Inputs(GoingOnTest):
 
 class Open(OnHosts):
     def test_blank_hosts_that_share_nothing_with_the_last_do_not_start_over(self):
+        def with_own_key(host, shared=self.where):
+            (own := self.folder / f"home-{host}").mkdir(exist_ok=True)
+            (own / "key").write_text("5a" * 32)
+            (own / "key").chmod(0o600)
+            words = list(shared(host))
+            words[words.index("--key") + 1] = own / "key"
+            return words
+
+        self.where = with_own_key
         self.assertIn("total 1", self.output_on([0, 1], 1, slots=3, archive=False))
-        for note in self.folder.glob(".fdsm-*"):
-            note.unlink()
         output = self.output_on([2, 3], 2, "--continue", slots=3, archive=False)
-        with known_issue("strange-hosts-start-over"):
-            self.assertNotIn("begins 0", output)
+        self.assertEqual((steps("begins", output), "leave out --continue" in output), ([], True), output)
+        self.assertIn("total 2", self.output_on([2, 3], 2, slots=3, archive=False))
 
 
 if __name__ == "__main__":

@@ -257,8 +257,8 @@ std::string Whereabouts::missing_work(const Site& site) const {
 }
 
 bool Whereabouts::may_have_moved(const Site& site) const {
-  return slurm_ && order_.continues && order_.batch_job.requeues == 0 && !place_.empty() &&
-         working_hosts(site.config).size() > 1;
+  return (slurm_ ? order_.continues : listed_ && order_.uses_block) && order_.batch_job.requeues == 0 &&
+         !place_.empty() && working_hosts(site.config).size() > 1;
 }
 
 std::shared_ptr<void> Whereabouts::announce(const Site& site) const {
