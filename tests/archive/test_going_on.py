@@ -713,8 +713,12 @@ class Allocations(OnHosts):
 
     def test_a_job_should_go_on_with_fewer_hosts_and_does_with_all_again(self):
         self.assert_step_on(range(1, 7), 1, archive=False)
-        with known_issue("smaller-allocation-waits"):
-            self.assert_step_on(range(2, 6), 2, "10s", archive=False)
+        self.assert_step_on(range(2, 6), 2, archive=False)
+        self.assert_step_on(range(1, 7), 3, archive=False)
+
+    def test_a_smaller_allocation_that_is_cancelled_loses_nothing(self):
+        self.assert_step_on(range(1, 7), 1, archive=False)
+        self.allocation(range(2, 6), 2, "1s", late=[4, 5], archive=False)
         self.assert_step_on(range(1, 7), 2, archive=False)
 
 

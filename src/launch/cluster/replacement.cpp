@@ -120,7 +120,8 @@ Replacement::Need Replacement::need(const ClusterConfig& config,
     if (!will_tell && costs_a_shard(config, gone)) return Need::new_cluster;
     return Need::next_hosts;
   }
-  return first_missing(listed, config.hosts) != nullptr ? Need::next_hosts : Need::none;
+  const bool shrinks = !gone.empty() && !is_among(gone, folder_, config);
+  return shrinks || first_missing(listed, config.hosts) != nullptr ? Need::next_hosts : Need::none;
 }
 
 std::set<std::string> Replacement::dropped_hosts(const ClusterConfig& config,
