@@ -436,7 +436,6 @@ Tried<> Launcher::start_attempt() {
     JOB_TRY(repeats);
     JOB_TRY(hear_objection(*connection_, record_, order_.missing_work, call_timeout_));
     if (order_.missing_work.empty()) order_.missing_work = whereabouts_.doubt_when_gathered(site_);
-    if (order_.changed_input.first == 0 && may_be_another_experiment(order_)) look_at_input_files();
     JOB_TRY(preparation_.complete_findings(*connection_, record_, order_));
     const job::Event start = job_start(record_, order_, *repeats);
     // The record has no room for all of a long refusal.
@@ -459,11 +458,12 @@ Tried<> Launcher::start_attempt() {
                                   has_loaded_a_result(record_, order_)});
 }
 
-void Launcher::look_at_input_files() {
-  const InputNote last = input_watch_.last_run();
-  // The job has not run since. A new cluster has its state from a copy.
-  const bool is_current = last.sealed_in != 0 && (last.sealed_in == record_.attempt || record_.attempt == 0);
-  order_.changed_input = {last.job_id, is_current ? last.changed_file() : ""};
+std::string Launcher::changed_input() {
+  const bool has_work = record_.has_checkpoint && !record_.at_start && record_.filling == 0;
+  if (!has_work || (record_.attempts == 1 && was_asked_by_hand(order_))) return "";
+  std::vector<std::string> may_change = order_.may_change;
+  may_change.push_back(site_.folder.root / "node-*");
+  return input_watch_.changed_file(record_.job_id, may_change);
 }
 
 Tried<> Launcher::take_up_attempt() {
@@ -501,6 +501,10 @@ Tried<> Launcher::take_up_attempt() {
     attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));
   } else if (digest_of_program(supervisor_.program().path, order_.command) != order_.program_digest) {
     end_run({1, "the program has changed since the job started; --resume carries on with the new one"});
+  } else if (const std::string path = has_rank_zero ? changed_input() : ""; !path.empty()) {
+    end_run({1, fmt::format("{} has changed since the job read it. Put it back, or give --continue if that "
+                            "does not matter now, or --may-change if it never does",
+                            path)});
   } else if (const Result<> started = (record_.filling != 0 ? RankInput{.standard = null_device(),
                                                                         .command = archiving_.loader(
                                                                             record_, limits_.give_up_after)}
@@ -581,8 +585,6 @@ void Launcher::take_leave() {
   whereabouts_.forget_hosts_if_done(site_, record_, seen_the_end);
   if (seen_the_end && !record_.has_checkpoint && !record_.last_job.finished) note_taking_part(site_, false);
   depart({}, seen_the_end ? 2 * call_timeout_ : Duration{});
-  if (all_departed_ == true && (seen_the_end || situation_.stop_signal != 0))
-    input_watch_.seal(record_.attempt);
   if (seen_the_end && record_.state != State::abandoned &&
       (all_departed_ == false || record_.launchers.count() < hosts_.size()))
     whereabouts_.note_end(site_,

@@ -78,8 +78,8 @@ class Launcher {
   job::Tried<> replace_straggler();
   job::Tried<> start_attempt();
   job::Tried<> take_up_attempt();
-  /// See Order::changed_input.
-  void look_at_input_files();
+  /// A file that keeps this attempt from going on where the last one stopped, or nothing.
+  [[nodiscard]] std::string changed_input();
   job::Tried<> attend_attempt();
 
   job::Tried<> submit(const job::Event& event);

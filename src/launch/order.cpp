@@ -134,13 +134,6 @@ job::Tried<bool> has_objection(Connection& connection, const JobRecord& record, 
   });
 }
 
-std::string describe_changed_input(const std::string& path) {
-  return fmt::format(
-      "{} has changed since the job read it. Put it back, or give --continue if that does not matter. To "
-      "start over, give --fresh in a new submission, or another --dir",
-      path);
-}
-
 }  // namespace
 
 std::uint64_t digest_of(const std::vector<std::string>& command) {
@@ -262,9 +255,6 @@ Result<> check_may_build_on(const JobRecord& record, const Order& order, std::st
         "{} has stopped at step {}. Add --continue to go on from there with the same inputs, or {}. It is {}",
         its_job, record.step, way_to_start_anew(!archive.empty()), job));
   }
-  if (const auto& [reader, path] = order.changed_input;
-      record.has_checkpoint && reader == record.job_id && !path.empty())
-    return fail(describe_changed_input(path));
   return {};
 }
 

@@ -50,8 +50,7 @@ struct Order {
   /// Why it must not go on from this cluster's checkpoint: see LastRun. Hosts may differ in this too.
   std::string later_run;
   std::string later_job;  ///< The same, for a run that builds on another job, and so on whichever ran last.
-  /// A file that has changed since the job with that JobRecord::job_id read it. The leader finds that out.
-  std::pair<std::uint64_t, std::string> changed_input;
+  std::vector<std::string> may_change;  ///< Patterns of files that the job reads, and that are no inputs.
   /// The JobRecord::job_id of a job that this command has run already, on a cluster that was then lost.
   std::uint64_t own_job = 0;
   std::uint32_t most_stalls = 10;
@@ -86,10 +85,10 @@ inline constexpr const char* work_is_elsewhere =
 
 /// By --continue or --resume, as a systemd unit, or as the requeued batch job that began the record's.
 [[nodiscard]] bool asks_to_continue(const job::JobRecord& record, const Order& order);
-/// A new submission that does not say how to start. A later start of any submission means the same job,
-/// whatever its script or its user has done to the job's files.
-[[nodiscard]] inline bool may_be_another_experiment(const Order& order) {
-  return order.unasked && order.batch_job.requeues == 0;
+/// Somebody has just asked this job to go on, and so has had a chance to think of its inputs.
+[[nodiscard]] inline bool was_asked_by_hand(const Order& order) {
+  const bool continues = order.uses_block && !order.unasked && !order.is_unit;
+  return order.batch_job.requeues == 0 && (order.resume || continues);
 }
 /// True with --fresh, unless a requeued script would erase its own progress.
 [[nodiscard]] bool erases(const job::JobRecord& record, const Order& order);

@@ -736,10 +736,9 @@ class Inputs(GoingOnTest):
     def test_a_requeue_goes_on_although_a_file_has_changed_and_should_not_if_that_is_an_input(self):
         self.assert_adds(1, "run", 1, **self.start(0, 1))
         Path("count").write_text("from the script")
-        self.assert_adds(2, "run", 2, **self.start(1, 1))
+        self.assert_adds(2, "run", 2, "--may-change", "count", **self.start(1, 1))
         output = self.adder("run", 3, **self.start(2, 5)).finish()[1]
-        with known_issue("unseen-input-changes"):
-            self.assertEqual(steps("begins", output), [])
+        self.assertEqual(steps("begins", output), [])
 
     def test_nor_should_a_unit(self):
         self.inside = "sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "sh"
@@ -747,8 +746,7 @@ class Inputs(GoingOnTest):
         self.assert_adds(1, "run", 1, archive=False)
         Path("input").write_text("5")
         output = self.adder("run", 2, archive=False).finish()[1]
-        with known_issue("unseen-input-changes"):
-            self.assertEqual(steps("begins", output), [])
+        self.assertEqual(steps("begins", output), [])
 
     def test_nor_should_a_restart(self):
         job = self.held("run", 1, **self.start(0, 1))
@@ -756,8 +754,7 @@ class Inputs(GoingOnTest):
         os.kill(int(Path("run/rank-0.pid").read_text()), signal.SIGKILL)
         Path("hold").unlink()
         output = job.finish()[1]
-        with known_issue("unseen-input-changes"):
-            self.assertEqual(steps("begins", output), [0])
+        self.assertEqual(steps("begins", output), [0])
 
     def sweep(self, *adds):
         for add in adds:

@@ -179,7 +179,7 @@ class Members(BatchTest):
             (self.folder / name).write_text("dt = 300")
         self.assert_goes_on(saved, self.start(job=9))
 
-    def test_it_does_if_the_file_has_changed_while_the_job_ran_and_so_does_a_requeue(self):
+    def test_it_does_if_the_file_may_change_and_so_does_a_requeue(self):
         self.use_model(f"{STEPPER} {self.stop_file} <history")
         (self.folder / "history").write_text("1")
         job = self.start()
@@ -189,11 +189,11 @@ class Members(BatchTest):
         # As a rank on another host would.
         (self.folder / "history").write_text("12")
         saved = self.signal_launcher(job)
-        self.assert_goes_on(saved, self.start(job=8))
+        self.assert_goes_on(saved, self.start("--may-change history", job=8))
         self.stop_file.unlink(missing_ok=True)
-        saved = self.signal_launcher(self.start("--fresh", job=9))
+        saved = self.signal_launcher(self.start("--fresh --may-change history", job=9))
         (self.folder / "history").write_text("123")
-        self.assert_goes_on(saved, self.requeued("--fresh", job=9))
+        self.assert_goes_on(saved, self.requeued("--fresh --may-change history", job=9))
 
     def test_but_not_if_it_is_behind_the_ranks_own_link_beside_its_own_output(self):
         code = (
@@ -230,8 +230,7 @@ class Members(BatchTest):
         self.signal_launcher(job)
         self.stop_file.touch()
         output = self.start(job=8).finish()[1]
-        with known_issue("unseen-input-changes"):
-            self.assertNotIn("resuming", output)
+        self.assertEqual((steps("begins", output), "has changed since" in output), ([], True), output)
 
     def test_nor_should_it_if_only_a_wrapper_reads_the_file(self):
         self.use_model(f'env DT="$(cat namelist)" {STEPPER} {self.stop_file}')

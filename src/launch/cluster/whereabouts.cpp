@@ -173,7 +173,8 @@ void Whereabouts::tell(const Site& site, Order& order) const {
 }
 
 fs::path Whereabouts::input_note(const Site& site) const {
-  return order_.is_batch ? path_of("inputs", digest_of({job_, site.path_on_any_host()})) : Path{};
+  return place_.empty() ? site.folder.root / "inputs"
+                        : path_of("inputs", digest_of({job_, site.path_on_any_host()}));
 }
 
 std::string Whereabouts::later_run(const Site& site, std::uint64_t command) const {

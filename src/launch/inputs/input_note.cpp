@@ -1,8 +1,10 @@
 #include "launch/inputs/input_note.h"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <iomanip>
 #include <sstream>
 
@@ -26,10 +28,14 @@ std::optional<std::uint64_t> stamp_of(const std::string& path) {
   return XXH3_64bits(facts.data(), sizeof facts);
 }
 
-std::string InputNote::changed_file() const {
+std::string InputNote::changed_file(std::span<const std::string> may_change) const {
   for (const auto& [path, file] : files) {
-    if (!file.varies && file.digest != 0 && stamp_of(path).value_or(file.stamp) != file.stamp &&
-        digest_of_file(path, 1) != file.digest)
+    const auto names_it = [&](const std::string& pattern) {
+      return ::fnmatch((pattern.starts_with('/') ? pattern : "*/" + pattern).c_str(), path.c_str(), 0) == 0;
+    };
+    if (!file.varies && std::ranges::none_of(may_change, names_it) &&
+        stamp_of(path).value_or(file.stamp) != file.stamp &&
+        (file.digest == 0 || digest_of_file(path, 1) != file.digest))
       return path;
   }
   return "";
@@ -38,7 +44,8 @@ std::string InputNote::changed_file() const {
 InputNote InputNote::from(const std::filesystem::path& file) {
   InputNote note;
   std::istringstream words{read_own_file(file).value_or("")};
-  words >> note.job_id >> note.sealed_in;
+  std::uint32_t unused = 0;
+  words >> note.job_id >> unused;
   std::string path;
   for (InputFile one; words >> one.stamp >> one.digest >> one.varies >> std::quoted(path);)
     note.files[path] = one;
@@ -47,7 +54,7 @@ InputNote InputNote::from(const std::filesystem::path& file) {
 
 std::string InputNote::text() const {
   std::ostringstream words;
-  words << job_id << ' ' << sealed_in << '\n';
+  words << job_id << " 0\n";
   for (const auto& [path, one] : files)
     words << fmt::format("{} {} {:d} ", one.stamp, one.digest, one.varies) << std::quoted(path) << '\n';
   return words.str();

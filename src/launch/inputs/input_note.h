@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 
 namespace fdsm::launch {
@@ -13,7 +14,7 @@ namespace fdsm::launch {
 struct InputFile {
   std::uint64_t stamp = 0;   ///< While stamp_of() gives this, the file need not be read again.
   std::uint64_t digest = 0;  ///< Zero until it has been read.
-  bool varies = false;       ///< The job has written it, or it has changed while the job ran.
+  bool varies = false;       ///< The job has written it, or has read it again after a change.
 };
 
 /// Nothing unless it is a regular file.
@@ -21,14 +22,11 @@ struct InputFile {
 
 struct InputNote {
   std::uint64_t job_id = 0;
-  /// The attempt after whose end the files were seen once more, or zero. Only a change since then is certain
-  /// not to be the job's own.
-  std::uint32_t sealed_in = 0;
   std::map<std::string, InputFile> files;
 
   /// The path of one that has other bytes now, or nothing. One that is gone may have been temporary, or
   /// another host's.
-  [[nodiscard]] std::string changed_file() const;
+  [[nodiscard]] std::string changed_file(std::span<const std::string> may_change) const;
 
   [[nodiscard]] static InputNote from(const std::filesystem::path& file);
   [[nodiscard]] std::string text() const;

@@ -75,17 +75,12 @@ class InputWatch::Collector {
     wake();
   }
 
-  void end(std::uint32_t last_attempt) {
+  void end() {
     std::unique_lock lock{mutex_};
     take_reports();
     ended_ = true;
     wake();
     idle_.wait_for(lock, time_for_last_digests, [this] { return unread_.empty(); });
-    if (last_attempt != 0) {
-      for (auto& [path, file] : note_.files) file.varies = file.varies || stamp_of(path) != file.stamp;
-      note_.sealed_in = last_attempt;
-      unsaved_ = true;
-    }
     save();
     file_.clear();
   }
@@ -93,7 +88,6 @@ class InputWatch::Collector {
   void run() {
     for (std::unique_lock lock{mutex_}; !ended_ || !unread_.empty();) {
       lock.unlock();
-      std::this_thread::sleep_for(between_saves);
       pollfd event{outlet_.get(), POLLIN};
       ::poll(&event, 1, -1);
       lock.lock();
@@ -208,8 +202,6 @@ class InputWatch::Collector {
     const auto found = note_.files.find(path);
     if (found != note_.files.end() && found->second.stamp == stamp && stamp_of(path) == stamp)
       found->second.digest = digest;
-    // One that never rests would be read for ever.
-    if (found != note_.files.end() && read_once_.insert(path).second) restamp(path, found->second);
     unsaved_ = true;
     take_reports();
   }
@@ -228,14 +220,19 @@ class InputWatch::Collector {
   std::unordered_set<std::size_t> written_;
   std::set<std::string> own_links_;
   std::set<std::pair<std::uintmax_t, std::string>> unread_;  ///< The smallest first.
-  std::set<std::string> read_once_;
   bool runs_commands_ = false;
   bool unsaved_ = false;
   bool ended_ = false;
 };
 
 InputWatch::~InputWatch() {
-  if (collector_) collector_->end(last_attempt_);
+  if (collector_) collector_->end();
+}
+
+std::string InputWatch::changed_file(std::uint64_t job_id, std::span<const std::string> may_change) {
+  if (collector_) collector_->catch_up();
+  const InputNote note = InputNote::from(note_);
+  return note.job_id == job_id ? note.changed_file(may_change) : "";
 }
 
 std::vector<std::string> InputWatch::follow(std::uint64_t job_id) {
@@ -250,7 +247,6 @@ std::vector<std::string> InputWatch::follow(std::uint64_t job_id) {
   collector_->catch_up();
   InputNote note = InputNote::from(note_);
   if (note.job_id != job_id) note = {job_id};
-  note.sealed_in = 0;
   collector_->begin(std::move(note));
   return {fmt::format("{}=/proc/{}/fd/{}", job::opened_files_variable, ::getpid(), collector_->inlet())};
 }

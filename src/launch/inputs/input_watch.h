@@ -17,19 +17,17 @@ class InputWatch {
   InputWatch(const InputWatch&) = delete;
   InputWatch& operator=(const InputWatch&) = delete;
 
-  [[nodiscard]] InputNote last_run() const { return InputNote::from(note_); }
+  /// See InputNote::changed_file.
+  [[nodiscard]] std::string changed_file(std::uint64_t job_id, std::span<const std::string> may_change);
   /// Before ranks start. The files that the job has read count as they are now. Returns what to add to the
   /// ranks' environment.
   [[nodiscard]] std::vector<std::string> follow(std::uint64_t job_id);
-  /// No rank runs any more, on any host. See InputNote::sealed_in.
-  void seal(std::uint32_t attempt) { last_attempt_ = attempt; }
 
  private:
   class Collector;
 
   std::filesystem::path note_;
   std::shared_ptr<Collector> collector_;
-  std::uint32_t last_attempt_ = 0;
 };
 
 }  // namespace fdsm::launch
