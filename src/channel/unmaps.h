@@ -22,6 +22,8 @@ struct Unmaps {
   std::atomic<bool> under_way;
   /// Its next unlock is such a moment too. The process clears this.
   std::atomic<bool> at_unlock;
+  /// The thread that is between GOMP_atomic_start and its end. The node negates it if that faults to store.
+  std::atomic<int> emulating;
   /// For when it unmaps the whole block.
   Reach reach;
   std::atomic<std::uint64_t> asked;

@@ -1,7 +1,6 @@
 """Barriers, conditions and OpenMP's locks and atomics, in the block."""
 
 from c_program import c_program
-from known_issue import known_issue
 from user import FDSM, UserTest, run
 
 # At each checkpoint one helper waits at the barrier, and another on the condition.
@@ -89,6 +88,23 @@ int main(void) {
 }
 """
 
+COMPLEX = r"""
+int main(int count, char** words) {
+  fdsm_t* dsm;
+  double _Complex *block, own = 0;
+  double first = 0, second = 0;
+  CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_map(dsm, (void**)&block));
+  block[fdsm_rank(dsm)] = 1;
+  double _Complex* const sum = count > 1 ? block : &own;
+#pragma omp parallel for num_threads(4) reduction(+ : first, second) reduction(+ : sum[:1])
+  for (int index = 0; index < 4000; ++index) {
+    if (count == 1) block[64 + fdsm_rank(dsm) * 4000 + index] = 1;
+    first += 1, second += 1, sum[0] += 1;
+  }
+  printf("sums %.0f %.0f\n", first, __real__ own);
+}
+"""
+
 OBJECT = r"""
 int main(int count, char** words) {
   fdsm_t* dsm;
@@ -124,7 +140,11 @@ class BlockObjects(UserTest):
         self.job(OBJECT)
         self.assertRaisesRegex(AssertionError, "16 aligned bytes", self.job, OBJECT, "large")
 
-    def test_an_emulated_atomic_excludes_other_ranks(self):
-        output = self.job(WIDE_ATOMIC, ranks=2)
-        with known_issue("emulated-atomics"):
-            self.assertIn("sum 2", output)
+    def test_an_emulated_atomic_in_the_block_is_refused(self):
+        self.assertRaisesRegex(AssertionError, "emulates with a lock", self.job, WIDE_ATOMIC, ranks=2)
+
+    def test_at_its_first_use_even_if_the_page_is_writable(self):
+        self.assertRaisesRegex(AssertionError, "emulates with a lock", self.job, COMPLEX, "in-block")
+
+    def test_one_on_private_variables_is_not(self):
+        self.assertIn("sums 4000 4000", self.job(COMPLEX, ranks=3))

@@ -1,6 +1,8 @@
 // Serves OpenMP's locks in the block. One runtime keeps only an index into a table of its process there, and
 // another sleeps where no other node could wake it. A process may have several, each with its own locks.
 // libatomic counts as one, since it has locks of its process too.
+#include <unistd.h>
+
 #include <algorithm>
 #include <bit>
 #include <string>
@@ -12,6 +14,7 @@
 #include "client/interpose/loaded_object.h"
 #include "client/interpose/task_locks.h"
 #include "client/mapped_range.h"
+#include "client/mapping.h"
 
 namespace fdsm {
 namespace {
@@ -56,9 +59,13 @@ consteval std::size_t entry_of(std::string_view name) {
 constexpr std::array<std::string_view, 4> atomics{"__atomic_load", "__atomic_store", "__atomic_exchange",
                                                   "__atomic_compare_exchange"};
 
+/// GCC puts an atomic that has no instruction between these, and the end of some reductions too.
+constexpr std::array<std::string_view, 2> section_ends{"GOMP_atomic_start", "GOMP_atomic_end"};
+
 // Each binary Python package may bring its own.
 constexpr std::size_t most_runtimes = 128;
-constexpr std::size_t first_atomic = 2 * functions.size();
+constexpr std::size_t section_start = 2 * functions.size();
+constexpr std::size_t first_atomic = section_start + section_ends.size();
 constexpr std::size_t entries_a_runtime = first_atomic + atomics.size();
 constinit std::array<OpenMpCall*, most_runtimes * entries_a_runtime> originals{};
 
@@ -82,8 +89,39 @@ void check_atomic(Word object, Word bytes) {
       "processes out. Use a plain object and a mutex");
 }
 
-[[gnu::noinline]] int serve(const Arguments& arguments, std::size_t entry) {
+/// True once for each place in the program's code.
+bool is_first_call_from(void* site) {
+  static constinit std::array<std::atomic<void*>, 4096> sites{};
+  for (std::size_t tries = 0; tries < sites.size(); ++tries) {
+    std::atomic<void*>& slot = sites[(word(site) + tries) % sites.size()];
+    void* found = slot;
+    if (found == nullptr && slot.compare_exchange_strong(found, site)) return true;
+    if (found == site) break;
+  }
+  return false;
+}
+
+// The calls name no object, so only a fault shows that it is in the block.
+int serve_section(std::size_t entry, bool starts, void* site) {
+  static thread_local const int self = ::gettid();
+  const Mapping* const mapping = Mapping::current();
+  if (starts) originals[entry](nullptr, 0);
+  if (mapping != nullptr) {
+    if (starts && is_first_call_from(site)) mapping->protect();
+    if (mapping->link().channel().unmaps.emulating.exchange(starts ? self : 0) < 0) {
+      end_process(
+          "an OpenMP atomic or reduction that the compiler emulates with a lock has stored to the block, and "
+          "would not keep other processes out. Update a complex number as two reals, and reduce into local "
+          "variables");
+    }
+  }
+  return starts ? 0 : originals[entry](nullptr, 0);
+}
+
+[[gnu::noinline]] int serve(const Arguments& arguments, std::size_t entry, void* site) {
   const std::size_t index = entry % entries_a_runtime;
+  if (index >= section_start && index < first_atomic)
+    return serve_section(entry, index == section_start, site);
   if (index < first_atomic) return serve_lock(at<void>(arguments[0]), arguments[1], entry);
   check_atomic(arguments[1], arguments[0]);
   return std::apply(std::bit_cast<AnyCall*>(originals[entry]), arguments);
@@ -91,15 +129,17 @@ void check_atomic(Word object, Word bytes) {
 
 template <std::size_t entry, class... Words>
 int stand_in(Words... arguments) {
-  return serve({arguments...}, entry);
+  return serve({arguments...}, entry, __builtin_return_address(0));
 }
 
 constexpr auto stand_ins = []<std::size_t... entry>(std::index_sequence<entry...>) {
   return std::array<AnyCall*, originals.size()>{stand_in<entry>...};
-}(std::make_index_sequence<originals.size()>{});
+}
+(std::make_index_sequence<originals.size()>{});
 
 std::string name_of(std::size_t index) {
   if (index >= first_atomic) return std::string{atomics[index - first_atomic]};
+  if (index >= section_start) return std::string{section_ends[index - section_start]};
   return std::string{functions[index % functions.size()].name} + (index < functions.size() ? "" : "_");
 }
 
