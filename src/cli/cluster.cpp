@@ -2,11 +2,11 @@
 
 #include "cli/drain.h"
 #include "cli/site_options.h"
+#include "cluster/bring_up.h"
+#include "cluster/host_changes.h"
+#include "cluster/succession.h"
+#include "cluster/this_host.h"
 #include "job/record.h"
-#include "launch/cluster/bring_up.h"
-#include "launch/cluster/host_changes.h"
-#include "launch/cluster/succession.h"
-#include "launch/cluster/this_host.h"
 #include "launch/processes/nodes.h"
 #include "launch/story.h"
 

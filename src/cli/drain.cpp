@@ -3,9 +3,9 @@
 #include <thread>
 
 #include "cli/local_node.h"
+#include "cluster/host_changes.h"
 #include "config/units.h"
 #include "job/presence.h"
-#include "launch/cluster/host_changes.h"
 #include "launch/reports/job_note.h"
 #include "record/placement.h"
 #include "system/clock.h"

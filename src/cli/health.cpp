@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "cli/local_node.h"
+#include "cluster/succession.h"
 #include "core/context.h"
-#include "launch/cluster/succession.h"
 #include "system/clock.h"
 
 namespace fdsm::cli {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 
 namespace fdsm::cli {
 

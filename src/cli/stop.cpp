@@ -1,9 +1,9 @@
 // fdsm stop
 #include "cli/data.h"
 #include "cli/local_node.h"
+#include "cluster/site.h"
 #include "job/presence.h"
 #include "launch/clean_stop.h"
-#include "launch/cluster/site.h"
 #include "launch/slurm/slurm.h"
 
 namespace fdsm::cli {

@@ -1,4 +1,4 @@
-file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp ../cluster/*.cpp)
 add_library(fdsm_launch STATIC ${sources})
 target_link_libraries(fdsm_launch PUBLIC fdsm_archive fdsm_config fdsm_job Threads::Threads
                       PRIVATE fdsm_dump fdsm_node fdsm_storage Boost::headers OpenSSL::Crypto PkgConfig::xxhash)

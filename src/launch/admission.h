@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 #include "launch/order.h"
 
 namespace fdsm::launch {

@@ -2,11 +2,11 @@
 // whichever is behind. Every host runs the same loop, and none is in charge.
 #pragma once
 
+#include "cluster/lost_cluster.h"
+#include "cluster/whereabouts.h"
 #include "launch/admission.h"
 #include "launch/archiving.h"
 #include "launch/attempt.h"
-#include "launch/cluster/lost_cluster.h"
-#include "launch/cluster/whereabouts.h"
 #include "launch/inputs/input_watch.h"
 #include "launch/preparation.h"
 #include "launch/processes/rank_inputs.h"

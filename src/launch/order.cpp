@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 #include "launch/going_on.h"
 #include "launch/story.h"
 #include "record/ancestry.h"

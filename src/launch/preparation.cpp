@@ -1,11 +1,11 @@
 #include "launch/preparation.h"
 
 #include "arrays/connected.h"
+#include "cluster/spreading.h"
+#include "cluster/succession.h"
 #include "dump/later_writes.h"
 #include "dump/versions.h"
 #include "job/presence.h"
-#include "launch/cluster/spreading.h"
-#include "launch/cluster/succession.h"
 #include "launch/going_on.h"
 #include "launch/story.h"
 #include "record/placement.h"

@@ -3,8 +3,8 @@
 
 #include <future>
 
+#include "cluster/site.h"
 #include "job/record.h"
-#include "launch/cluster/site.h"
 #include "launch/order.h"
 
 namespace fdsm::launch {

@@ -1,7 +1,7 @@
 #include "launch/run.h"
 
+#include "cluster/replacement.h"
 #include "job/presence.h"
-#include "launch/cluster/replacement.h"
 #include "launch/going_on.h"
 #include "launch/processes/address_space.h"
 #include "launch/program_digest.h"

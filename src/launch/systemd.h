@@ -1,7 +1,7 @@
 // systemd gives a unit's command again at each boot, also after a power cut and after the job has finished.
 #pragma once
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 #include "launch/order.h"
 
 namespace fdsm::launch {

@@ -9,7 +9,7 @@
 namespace fdsm::wire {
 
 /// Raise it when a message changes its meaning. A change of form shows in the fingerprint by itself.
-inline constexpr std::uint16_t protocol_version = 7;
+inline constexpr std::uint16_t protocol_version = 8;
 /// Stands for the sender when that is no node, but a command such as `fdsm top`.
 inline constexpr NodeId observer{0xffff};
 /// In place of a cluster id, from an observer that asks in order to learn it.

@@ -1,4 +1,4 @@
-#include "launch/cluster/host_list.h"
+#include "cluster/host_list.h"
 
 #include <gtest/gtest.h>
 

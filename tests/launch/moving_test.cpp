@@ -1,4 +1,4 @@
-#include "launch/cluster/moving.h"
+#include "cluster/moving.h"
 
 #include <gtest/gtest.h>
 

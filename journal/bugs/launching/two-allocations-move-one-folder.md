@@ -6,7 +6,7 @@ Status: fixed. For its costs today, see [host-without-power-blocks-move.md](host
 - **How it showed:** Two allocations started at once on a shared folder, and the second moved the cluster away from the first.
 - **Cause:** A move asked only whether nodes run. Between a command's look at the description and its nodes' start, nothing showed that it was there.
   Where locks reach all hosts, the two then divided the nodes. Where they do not, both could open the same logs.
-- **Fix:** Every command that starts nodes claims the folder before it trusts the description, whether it moves the cluster or not (`launch/cluster/folder_claim`).
+- **Fix:** Every command that starts nodes claims the folder before it trusts the description, whether it moves the cluster or not (`cluster/folder_claim`).
   It holds a shared lock, which a move needs alone, and links a notice with its move's number into place. Another allocation waits 10 s for that notice to go, and then asks the nodes again.
   A notice that never expires was set aside: after a time limit, the folder would not open without a person.
 - **Second fix:** That notice rests on a clock. Where locks do not reach other hosts, a command that was held up for 10 s, or nodes that were paused or still reading their logs, passed for killed.

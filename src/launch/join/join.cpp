@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "channel/undo_list.h"
-#include "launch/cluster/whereabouts.h"
+#include "cluster/whereabouts.h"
 #include "launch/departure.h"
 #include "launch/join/enlistment.h"
 #include "launch/join/mpi_place.h"

@@ -1,7 +1,7 @@
 // `fdsm join`, from options to exit status: one rank of a job that mpirun or srun starts.
 #pragma once
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 #include "launch/order.h"
 
 namespace fdsm::launch {

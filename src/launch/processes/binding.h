@@ -6,7 +6,7 @@
 
 #include <optional>
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 
 namespace fdsm::launch {
 

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "client/connection/connection.h"
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 #include "launch/processes/process.h"
 #include "system/poller.h"
 

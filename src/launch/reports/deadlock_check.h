@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 #include "launch/reports/narrator.h"
 #include "transport/report.h"
 

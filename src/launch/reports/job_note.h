@@ -3,8 +3,8 @@
 
 #include <map>
 
+#include "cluster/site.h"
 #include "core/profile.h"
-#include "launch/cluster/site.h"
 #include "launch/reports/errands.h"
 #include "record/record.h"
 

@@ -5,9 +5,9 @@
 
 #include <map>
 
+#include "cluster/site.h"
 #include "core/rank_wait.h"
 #include "job/record.h"
-#include "launch/cluster/site.h"
 
 namespace fdsm::launch {
 

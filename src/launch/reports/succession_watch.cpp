@@ -2,7 +2,7 @@
 
 #include <condition_variable>
 
-#include "launch/cluster/succession.h"
+#include "cluster/succession.h"
 
 namespace fdsm::launch {
 

@@ -1,8 +1,8 @@
 // Where the ranks' time went, for the summary at the end of a run.
 #pragma once
 
+#include "cluster/site.h"
 #include "job/record.h"
-#include "launch/cluster/site.h"
 
 namespace fdsm::launch {
 

@@ -7,7 +7,7 @@
 #include <ctime>
 #include <thread>
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 
 namespace fdsm::launch {
 

@@ -2,7 +2,7 @@
 // reboots, whatever its options, and cannot start a task again.
 #pragma once
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 #include "launch/slurm/batch_news.h"
 
 namespace fdsm::launch {

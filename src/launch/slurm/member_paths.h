@@ -1,7 +1,7 @@
 // Each member of a job array has a folder and an archive of its own.
 #pragma once
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 
 namespace fdsm::launch {
 

@@ -1,7 +1,7 @@
 // What Slurm tells a task, in its environment.
 #pragma once
 
-#include "launch/cluster/host_list.h"
+#include "cluster/host_list.h"
 #include "launch/order.h"
 
 namespace fdsm::launch::slurm {

@@ -4,7 +4,7 @@
 #include <ctime>
 #include <stop_token>
 
-#include "launch/cluster/host_list.h"
+#include "cluster/host_list.h"
 
 namespace fdsm::launch::slurm {
 

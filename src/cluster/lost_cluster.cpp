@@ -1,11 +1,11 @@
-#include "launch/cluster/lost_cluster.h"
+#include "cluster/lost_cluster.h"
 
 #include <map>
 #include <random>
 
 #include "archive/aside.h"
-#include "launch/cluster/host_changes.h"
-#include "launch/cluster/shard_loss.h"
+#include "cluster/host_changes.h"
+#include "cluster/shard_loss.h"
 #include "launch/going_on.h"
 #include "launch/story.h"
 #include "system/clock.h"

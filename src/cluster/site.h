@@ -5,8 +5,8 @@
 
 #include <optional>
 
+#include "cluster/folder_claim.h"
 #include "config/config.h"
-#include "launch/cluster/folder_claim.h"
 
 namespace fdsm::launch {
 

@@ -1,4 +1,4 @@
-#include "launch/cluster/founding.h"
+#include "cluster/founding.h"
 
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
@@ -10,7 +10,7 @@
 #include <set>
 #include <thread>
 
-#include "launch/cluster/identity.h"
+#include "cluster/identity.h"
 #include "launch/slurm/slurm.h"
 #include "launch/story.h"
 #include "system/clock.h"

@@ -2,7 +2,7 @@
 // run on other hosts replaces what the earlier ones still hold. The note outlasts the job, as those do.
 #pragma once
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 
 namespace fdsm::launch {
 

@@ -1,14 +1,14 @@
-#include "launch/cluster/replacement.h"
+#include "cluster/replacement.h"
 
 #include <set>
 #include <sstream>
 
+#include "cluster/allocation.h"
+#include "cluster/last_run.h"
+#include "cluster/moving.h"
+#include "cluster/shard_loss.h"
+#include "cluster/this_host.h"
 #include "config/disks.h"
-#include "launch/cluster/allocation.h"
-#include "launch/cluster/last_run.h"
-#include "launch/cluster/moving.h"
-#include "launch/cluster/shard_loss.h"
-#include "launch/cluster/this_host.h"
 #include "launch/slurm/slurm.h"
 #include "launch/story.h"
 #include "system/files.h"

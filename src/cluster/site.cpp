@@ -1,4 +1,4 @@
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 
 #include <sys/file.h>
 
@@ -6,17 +6,17 @@
 #include <climits>
 #include <map>
 
+#include "cluster/allocation.h"
+#include "cluster/founding.h"
+#include "cluster/host_changes.h"
+#include "cluster/host_list.h"
+#include "cluster/identity.h"
+#include "cluster/moving.h"
+#include "cluster/node_count.h"
+#include "cluster/replacement.h"
+#include "cluster/succession.h"
+#include "cluster/this_host.h"
 #include "config/disks.h"
-#include "launch/cluster/allocation.h"
-#include "launch/cluster/founding.h"
-#include "launch/cluster/host_changes.h"
-#include "launch/cluster/host_list.h"
-#include "launch/cluster/identity.h"
-#include "launch/cluster/moving.h"
-#include "launch/cluster/node_count.h"
-#include "launch/cluster/replacement.h"
-#include "launch/cluster/succession.h"
-#include "launch/cluster/this_host.h"
 #include "launch/slurm/slurm.h"
 #include "launch/slurm/slurm_control.h"
 #include "launch/story.h"

@@ -1,12 +1,12 @@
-#include "launch/cluster/moving.h"
+#include "cluster/moving.h"
 
 #include <map>
 #include <random>
 
+#include "cluster/host_changes.h"
+#include "cluster/site.h"
 #include "config/disks.h"
 #include "core/hashing.h"
-#include "launch/cluster/host_changes.h"
-#include "launch/cluster/site.h"
 #include "launch/story.h"
 #include "storage/store.h"
 #include "system/files.h"

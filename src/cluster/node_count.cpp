@@ -1,4 +1,4 @@
-#include "launch/cluster/node_count.h"
+#include "cluster/node_count.h"
 
 #include <algorithm>
 #include <map>

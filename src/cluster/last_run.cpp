@@ -1,4 +1,4 @@
-#include "launch/cluster/last_run.h"
+#include "cluster/last_run.h"
 
 #include <fmt/format.h>
 

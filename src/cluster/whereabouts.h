@@ -3,7 +3,7 @@
 // if that is on a network file system. Where hosts share neither, the notes go unread.
 #pragma once
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 #include "launch/order.h"
 
 namespace fdsm::launch {

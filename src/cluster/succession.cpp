@@ -1,4 +1,4 @@
-#include "launch/cluster/succession.h"
+#include "cluster/succession.h"
 
 #include <fmt/format.h>
 

@@ -5,7 +5,7 @@
 
 #include <future>
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 #include "launch/order.h"
 #include "launch/reports/narrator.h"
 

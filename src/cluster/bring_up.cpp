@@ -1,10 +1,10 @@
-#include "launch/cluster/bring_up.h"
+#include "cluster/bring_up.h"
 
 #include <thread>
 
+#include "cluster/spreading.h"
+#include "cluster/succession.h"
 #include "job/presence.h"
-#include "launch/cluster/spreading.h"
-#include "launch/cluster/succession.h"
 #include "launch/link.h"
 #include "launch/processes/nodes.h"
 #include "launch/story.h"

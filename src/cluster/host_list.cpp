@@ -1,4 +1,4 @@
-#include "launch/cluster/host_list.h"
+#include "cluster/host_list.h"
 
 #include <arpa/inet.h>
 #include <fmt/format.h>

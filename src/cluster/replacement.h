@@ -3,8 +3,8 @@
 // notes_folder(), and journal/slurm.md.
 #pragma once
 
-#include "launch/cluster/site.h"
-#include "launch/cluster/succession.h"
+#include "cluster/site.h"
+#include "cluster/succession.h"
 
 namespace fdsm::launch {
 

@@ -1,4 +1,4 @@
-#include "launch/cluster/whereabouts.h"
+#include "cluster/whereabouts.h"
 
 #include <sys/utsname.h>
 
@@ -6,8 +6,8 @@
 #include <set>
 #include <sstream>
 
+#include "cluster/last_run.h"
 #include "config/disks.h"
-#include "launch/cluster/last_run.h"
 #include "launch/program_digest.h"
 #include "launch/story.h"
 #include "system/files.h"

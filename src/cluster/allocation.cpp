@@ -1,10 +1,10 @@
-#include "launch/cluster/allocation.h"
+#include "cluster/allocation.h"
 
 #include <fmt/format.h>
 
-#include "launch/cluster/moving.h"
-#include "launch/cluster/replacement.h"
-#include "launch/cluster/shard_loss.h"
+#include "cluster/moving.h"
+#include "cluster/replacement.h"
+#include "cluster/shard_loss.h"
 
 namespace fdsm::launch {
 namespace {

@@ -2,7 +2,7 @@
 // in touch: see journal/nodes-on-a-host.md.
 #pragma once
 
-#include "launch/cluster/host_list.h"
+#include "cluster/host_list.h"
 
 namespace fdsm::launch {
 

@@ -1,4 +1,4 @@
-#include "launch/cluster/folder_claim.h"
+#include "cluster/folder_claim.h"
 
 #include <thread>
 

@@ -1,8 +1,8 @@
-#include "launch/cluster/shard_loss.h"
+#include "cluster/shard_loss.h"
 
+#include "cluster/site.h"
 #include "core/layout.h"
 #include "keeping/groups.h"
-#include "launch/cluster/site.h"
 
 namespace fdsm::launch {
 

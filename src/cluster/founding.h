@@ -3,7 +3,7 @@
 // formatted, so hosts that are stopped on the way can begin again.
 #pragma once
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 
 namespace fdsm::launch {
 

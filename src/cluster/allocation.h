@@ -1,7 +1,7 @@
 // Claiming a cluster that exists for the hosts and ports that a command has.
 #pragma once
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 
 namespace fdsm::launch {
 

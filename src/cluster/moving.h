@@ -1,8 +1,8 @@
 // Carrying a stopped cluster over to other hosts, as in a batch system's next allocation.
 #pragma once
 
+#include "cluster/folder_claim.h"
 #include "config/config.h"
-#include "launch/cluster/folder_claim.h"
 
 namespace fdsm::launch {
 

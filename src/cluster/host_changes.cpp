@@ -1,11 +1,11 @@
-#include "launch/cluster/host_changes.h"
+#include "cluster/host_changes.h"
 
 #include <fmt/format.h>
 
 #include <csignal>
 #include <thread>
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 #include "launch/processes/process.h"
 #include "system/clock.h"
 #include "system/files.h"

@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "launch/cluster/site.h"
+#include "cluster/site.h"
 
 namespace fdsm::launch {
 

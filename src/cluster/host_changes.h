@@ -1,7 +1,7 @@
 // Editing the host list of a cluster that exists. Running nodes follow their folder's description.
 #pragma once
 
-#include "launch/cluster/host_list.h"
+#include "cluster/host_list.h"
 #include "system/files.h"
 
 namespace fdsm::launch {

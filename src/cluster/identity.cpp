@@ -1,4 +1,4 @@
-#include "launch/cluster/identity.h"
+#include "cluster/identity.h"
 
 #include <fmt/format.h>
 #include <openssl/hmac.h>

@@ -1,4 +1,4 @@
-#include "launch/cluster/this_host.h"
+#include "cluster/this_host.h"
 
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/asio/ip/host_name.hpp>
