@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.20)
-project(fdsm VERSION 0.3.0 DESCRIPTION "Distributed shared memory that survives failures" LANGUAGES C CXX)
+project(fdsm VERSION 0.4.0 DESCRIPTION "Distributed shared memory that survives failures" LANGUAGES C CXX)
 
 option(FDSM_TESTS "Build the tests and the simulator" ON)
 set(FDSM_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
