@@ -1,4 +1,4 @@
-"""The recipes of docs/output.md."""
+"""The recipes of docs/netcdf.md and docs/output.md."""
 
 import os
 import re
@@ -38,7 +38,7 @@ with fdsm.attach() as block:
 
 class Output(UserTest):
     def test_the_netcdf_recipe_writes_the_same_file_through_kills(self):
-        manual = (SOURCE / "docs/output.md").read_text()
+        manual = (SOURCE / "docs/netcdf.md").read_text()
         (recipe,) = re.findall(r"```c\n(#include.*?)```", manual, re.DOTALL)
         (self.folder / "heat.c").write_text(recipe + KILLS)
         libraries = f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib,--wrap=nc_put_vara_double", "-lfdsm"
