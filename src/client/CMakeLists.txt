@@ -22,6 +22,11 @@ if(NOT FDSM_SANITIZE)
   # It makes itself global, and with that whatever it needs. A plugin that uses libc++ would get a mixture.
   target_link_options(fdsm PRIVATE -static-libstdc++ LINKER:--exclude-libs,libstdc++.a)
 endif()
+# See interpose/wrapped_atomics.cpp.
+set(wraps --wrap=__atomic_load,--wrap=__atomic_store,--wrap=__atomic_exchange,--wrap=__atomic_compare_exchange)
+target_link_options(fdsm INTERFACE LINKER:${wraps})
+target_link_libraries(fdsm PRIVATE -l:libatomic.a)
+target_link_options(fdsm PRIVATE LINKER:--exclude-libs,libatomic.a)
 set_target_properties(fdsm PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
                                       LINK_DEPENDS ${exports})
 

@@ -125,8 +125,10 @@ Result<> Mapping::establish(Views& views, Timeout timeout, Outcome& outcome) {
 }
 
 void Mapping::protect() const {
-  for (const PageRun run : filled_runs(link_.block_file(), link_.layout().block_pages()))
-    std::ignore = userfault_.protect(run);
+  link_.with_its_files([this] {
+    for (const PageRun run : filled_runs(link_.block_file(), link_.layout().block_pages()))
+      std::ignore = userfault_.protect(run);
+  });
 }
 
 Mapping::~Mapping() {

@@ -1,7 +1,8 @@
 """Barriers, conditions and OpenMP's locks and atomics, in the block."""
 
 from c_program import c_program
-from user import FDSM, UserTest, run
+from known_issue import known_issue
+from user import FDSM, UserTest, attempt, run
 
 # At each checkpoint one helper waits at the barrier, and another on the condition.
 TURNS = r"""
@@ -105,6 +106,69 @@ int main(int count, char** words) {
 }
 """
 
+# One place in the code adds to a private sum, and then to one on a page that is writable.
+LATER = r"""
+#include <sys/wait.h>
+__attribute__((noinline)) static void add(double _Complex* sum) {
+  void GOMP_atomic_start(void), GOMP_atomic_end(void);
+  GOMP_atomic_start();
+  *sum += 1;
+  GOMP_atomic_end();
+}
+int main(int count, char** words) {
+  fdsm_t* dsm;
+  double _Complex *block, own = 0;
+  CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_map(dsm, (void**)&block));
+  if (count > 3) {
+    add(&own);
+    int status;
+    if (fork() != 0) return wait(&status), status != 0;
+  }
+  for (int uses = atoi(words[1]); uses > 0; --uses) add(&own);
+  for (int uses = atoi(words[2]); uses > 0; --uses) block[1] = uses, add(block);
+}
+"""
+
+# The ranks come to pass their strips to each other, while the block is write-protected now and then.
+HALOS = r"""
+int main(void) {
+  fdsm_t* dsm;
+  long (*strips)[1024];
+  uint64_t step;
+  CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_map(dsm, (void**)&strips) && !fdsm_restore(dsm, &step));
+  const int rank = fdsm_rank(dsm), next = (rank + 1) % fdsm_ranks(dsm);
+  while (++step <= 1100) {
+    for (int index = 0; index < 1024; ++index) strips[2 * rank + step % 2][index] = step + rank;
+    CHECK(!fdsm_barrier(dsm));
+    long sum = 0, cells = 0;
+#pragma omp parallel for num_threads(1) reduction(+ : sum, cells)
+    for (int index = 0; index < 1024; ++index) sum += strips[2 * next + step % 2][index], ++cells;
+    CHECK(sum == cells * (step + next) && cells == 1024);
+  }
+}
+"""
+
+# Each rank waits in the section for the other, until it is plain that this is kept out.
+CRITICAL = r"""
+#include <omp.h>
+int main(void) {
+  fdsm_t* dsm;
+  struct { omp_lock_t lock; volatile long came[2], sum; }* state;
+  CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_map(dsm, (void**)&state));
+  if (fdsm_rank(dsm) == 0) omp_init_lock(&state->lock);
+  CHECK(!fdsm_barrier(dsm));
+  ENTER {
+    const long before = state->sum;
+    state->came[fdsm_rank(dsm)] = 1;
+    for (int naps = 0; naps < NAPS && !state->came[!fdsm_rank(dsm)]; ++naps) usleep(10000);
+    state->sum = before + 1;
+  }
+  LEAVE;
+  CHECK(!fdsm_barrier(dsm));
+  printf("sum %ld\n", state->sum);
+}
+"""
+
 OBJECT = r"""
 int main(int count, char** words) {
   fdsm_t* dsm;
@@ -148,3 +212,32 @@ class BlockObjects(UserTest):
 
     def test_one_on_private_variables_is_not(self):
         self.assertIn("sums 4000 4000", self.job(COMPLEX, ranks=3))
+
+    def test_nor_does_it_harm_an_exchange_of_halos(self):
+        self.assertNotIn("restart", self.job(HALOS, ranks=3).replace("0 restarts", ""))
+
+    def test_one_that_was_private_is_refused_before_its_uses_have_doubled(self):
+        for uses in 1, 5, 1000:
+            self.assertRaisesRegex(AssertionError, "emulates with a lock", self.job, LATER, uses, uses)
+
+    def test_also_in_a_child_of_fork(self):
+        self.assertRaisesRegex(AssertionError, "emulates with a lock", self.job, LATER, 0, 1, "child")
+
+    def test_and_at_once(self):
+        program = c_program(self.folder, LATER, "-fopenmp")
+        # A save may protect the page at any time.
+        outputs = [attempt(FDSM, "run", "-n", 1, "--size", "16M", "--", program, 2, 1, cwd=self.folder)[1]
+                   for _ in range(3)]
+        with known_issue("emulated-atomics"):
+            self.assertTrue(all("emulates with a lock" in output for output in outputs))
+
+    def test_a_critical_section_excludes_other_ranks(self):
+        section = '#define ENTER _Pragma("omp critical")\n#define LEAVE\n'
+        output = self.job(f"{section}#define NAPS 3000{CRITICAL}", ranks=2)
+        self.assertRegex(output, "sum [12]")
+        with known_issue("omp-critical"):
+            self.assertIn("sum 2", output)
+
+    def test_a_lock_in_the_block_does(self):
+        lock = "#define ENTER omp_set_lock(&state->lock);\n#define LEAVE omp_unset_lock(&state->lock)\n"
+        self.assertIn("sum 2", self.job(f"{lock}#define NAPS 30{CRITICAL}", ranks=2))

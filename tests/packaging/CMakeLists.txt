@@ -1,5 +1,5 @@
 # Here only so that the compiler's warnings and the linter reach it.
-add_library(consumer_source OBJECT consumer/consumer.c)
+add_library(consumer_source OBJECT consumer/consumer.c consumer/wide_atomic.c)
 
 foreach(route home deb)
   add_test(NAME packaging.${route} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/installed_test.sh ${route} ${PROJECT_BINARY_DIR})

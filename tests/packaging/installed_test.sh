@@ -39,3 +39,12 @@ for program in ./by-pkg-config by-cmake/consumer; do
   "$prefix/bin/fdsm" run -n 2 --size 16M -- "$program" | tee output
   grep -q 'total 42$' output
 done
+
+# A static libatomic is refused on the block, wherever it stands among the flags.
+cc consumer/wide_atomic.c -l:libatomic.a "${flags[@]}" -o archive-first
+cc consumer/wide_atomic.c "${flags[@]}" -l:libatomic.a -o archive-last
+for program in ./archive-first ./archive-last by-cmake/wide_atomic; do
+  if "$prefix/bin/fdsm" run -n 1 --size 16M -- "$program" 2>&1 | tee output; then exit 1; fi
+  grep -q 'own 2 1$' output
+  grep -q '16 aligned bytes' output
+done

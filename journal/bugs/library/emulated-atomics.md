@@ -1,6 +1,6 @@
 # Atomics that the compiler emulates lost updates between ranks
 
-Status: open for OpenMP, refused for libatomic.
+Status: refused, but for a place in the code that turns from private data to the block between two checks.
 
 **Found by** an independent tester of the library.
 
@@ -10,7 +10,19 @@ Status: open for OpenMP, refused for libatomic.
 
 **Fix.** libatomic's calls name their object, so one in the block is refused. The other two get no address, and GCC also uses them to end reductions of private variables.
 
-**Built, and taken out.** Those two took a lock that the node's processes shared, and named their thread there. The node noted the pages that left it during a section, and ended the process if that thread then faulted to store to one.
+So the library names the thread that is between those two, and the node notes a store fault of that thread, which ends the process. A writable page gives no fault, so the library write-protects the block
+at the 1st, 2nd, 4th, 8th use and so on of each call site. The price is that an emulated atomic may not store even to a rank's own tile. A child of `fork` has its userfaultfd in another table of descriptors. Protecting from the program's thread hung there, so the thread that has the table does it.
+
+**Why a rest is left.** Between two checks, a site that adds to the block and one that adds to a private sum make the same two calls, with no argument, and no fault. Only the page table can tell them apart, and it is the process's, not the thread's.
+So an exact check must protect every writable page at every use. A loop over an 8 MB tile that reduces two private sums took 1.2 ms with no check before it, and 35 to 53 ms after one, on a busy machine. Every OpenMP model would pay that in each step.
+Doubling pays it 20 times in a million steps, and catches a site that stays on the block before its uses have doubled. Across nodes, a contended page faults and is caught sooner.
+
+**A static libatomic** cannot be rebound, and two ranks counted 2,397,467 of 4,000,000. Exporting its four names from the library works only if `-lfdsm` comes before the archive. So the link flags have `--wrap` for them, which works in any order.
+The wrappers pass the call to the shared libatomic, whose locks the process's other objects take, or to a copy inside the library on a host that has none. A program that is linked by a bare `-lfdsm` is not covered, and neither is a static libgomp.
+
+**`omp critical`** excludes the threads of one process, by OpenMP's own rule. Two ranks counted 200 of 400. It cannot be refused like an atomic, since sound ranks guard their own tiles so, and one lock for the job would make those take turns. It has a row, `omp-critical`.
+
+**Built, and taken out.** The two calls took a lock that the node's processes shared, and named their thread there. The node noted the pages that left it during a section, and ended the process if that thread then faulted to store to one.
 
 | version | result |
 | --- | --- |
@@ -20,9 +32,9 @@ Status: open for OpenMP, refused for libatomic.
 | other ways | against |
 | --- | --- |
 | One lock for the job | Every such reduction of every rank would take turns, with a round trip each |
-| Refuse them while the block is mapped, or at any fault in a section | Ends sound programs, such as ranks that add into their own tiles |
+| Refuse them while the block is mapped | Ends every program that reduces two private sums |
 | Shut the thread out by a protection key | Signal handlers start with all keys shut, and it needs a handler for SIGSEGV |
 
-**Test.** `client_block_objects`, with `emulated-atomics` for OpenMP.
+**Test.** `client_block_objects`, with `emulated-atomics` and `omp-critical` for what is left. `packaging.home` has the static libatomic.
 
 **Cost.** A large atomic object in the block is refused even if only one process uses it.

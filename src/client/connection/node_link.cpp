@@ -267,7 +267,21 @@ void NodeLink::relay_rings(const std::function<void()>& begun) {
   begun();
   for (;; futex_wait(rings_, 0)) {
     if (rings_.exchange(0) != 0) ::eventfd_write(doorbell_.get(), 1);
+    if (const auto* const work = errand_.exchange(nullptr)) {
+      (*work)();
+      ++errands_done_;
+      futex_wake(errands_done_);
+    }
   }
+}
+
+void NodeLink::with_its_files(const std::function<void()>& work) {
+  if (!relayed_) return work();
+  const std::lock_guard lock{one_errand_};
+  const std::uint32_t before = errands_done_;
+  errand_ = &work;
+  ring();
+  while (errands_done_ == before) futex_wait(errands_done_, before);
 }
 
 void NodeLink::end() const {

@@ -48,6 +48,8 @@ class NodeLink final : public Connection {
   [[nodiscard]] family::Member& member() { return member_; }
   /// For the thread that opened an heir's link. Wakes the node for the program's threads, and never returns.
   [[noreturn]] void relay_rings(const std::function<void()>& begun);
+  /// Runs `work` where the link's descriptors are valid, which for an heir is on that thread.
+  void with_its_files(const std::function<void()>& work);
   /// One that lives as long as the link.
   [[nodiscard]] pid_t lasting_thread() const { return watcher_id_; }
   [[nodiscard]] Duration lease() const override { return welcome_.lease; }
@@ -154,6 +156,9 @@ class NodeLink final : public Connection {
   std::atomic<std::uint32_t> interrupts_{0};
   std::atomic<bool> relayed_{false};
   std::atomic<std::uint32_t> rings_{0};  ///< Nonzero while one is to be relayed.
+  std::mutex one_errand_;
+  std::atomic<const std::function<void()>*> errand_{nullptr};  ///< For the thread that relays.
+  std::atomic<std::uint32_t> errands_done_{0};
   std::array<Line, 5> lines_;
   LibraryThread watcher_;
   std::atomic<pid_t> watcher_id_{0};

@@ -1,8 +1,6 @@
 // Serves OpenMP's locks in the block. One runtime keeps only an index into a table of its process there, and
 // another sleeps where no other node could wake it. A process may have several, each with its own locks.
 // libatomic counts as one, since it has locks of its process too.
-#include <unistd.h>
-
 #include <algorithm>
 #include <bit>
 #include <string>
@@ -10,11 +8,11 @@
 #include <vector>
 
 #include "client/connection/process.h"
+#include "client/interpose/emulated_atomics.h"
 #include "client/interpose/interposed.h"
 #include "client/interpose/loaded_object.h"
 #include "client/interpose/task_locks.h"
 #include "client/mapped_range.h"
-#include "client/mapping.h"
 
 namespace fdsm {
 namespace {
@@ -81,41 +79,11 @@ int serve_lock(void* lock, std::uintptr_t hint, std::size_t entry) {
 using Word = std::uintptr_t;
 using AnyCall = int(Word, Word, Word, Word, Word, Word);
 
-void check_atomic(Word object, Word bytes) {
-  constexpr Word widest = 16;
-  if (!in_block(object) || object % widest + bytes <= widest) return;
-  end_process(
-      "an atomic object in the block does not fit in 16 aligned bytes, so libatomic would not keep other "
-      "processes out. Use a plain object and a mutex");
-}
-
-/// True once for each place in the program's code.
-bool is_first_call_from(void* site) {
-  static constinit std::array<std::atomic<void*>, 4096> sites{};
-  for (std::size_t tries = 0; tries < sites.size(); ++tries) {
-    std::atomic<void*>& slot = sites[(word(site) + tries) % sites.size()];
-    void* found = slot;
-    if (found == nullptr && slot.compare_exchange_strong(found, site)) return true;
-    if (found == site) break;
-  }
-  return false;
-}
-
-// The calls name no object, so only a fault shows that it is in the block.
 int serve_section(std::size_t entry, bool starts, void* site) {
-  static thread_local const int self = ::gettid();
-  const Mapping* const mapping = Mapping::current();
-  if (starts) originals[entry](nullptr, 0);
-  if (mapping != nullptr) {
-    if (starts && is_first_call_from(site)) mapping->protect();
-    if (mapping->link().channel().unmaps.emulating.exchange(starts ? self : 0) < 0) {
-      end_process(
-          "an OpenMP atomic or reduction that the compiler emulates with a lock has stored to the block, and "
-          "would not keep other processes out. Update a complex number as two reals, and reduce into local "
-          "variables");
-    }
-  }
-  return starts ? 0 : originals[entry](nullptr, 0);
+  if (!starts) emulated_atomics::end_section();
+  originals[entry](nullptr, 0);
+  if (starts) emulated_atomics::begin_section(site);
+  return 0;
 }
 
 [[gnu::noinline]] int serve(const Arguments& arguments, std::size_t entry, void* site) {
@@ -123,7 +91,7 @@ int serve_section(std::size_t entry, bool starts, void* site) {
   if (index >= section_start && index < first_atomic)
     return serve_section(entry, index == section_start, site);
   if (index < first_atomic) return serve_lock(at<void>(arguments[0]), arguments[1], entry);
-  check_atomic(arguments[1], arguments[0]);
+  emulated_atomics::check_object(arguments[1], arguments[0]);
   return std::apply(std::bit_cast<AnyCall*>(originals[entry]), arguments);
 }
 
@@ -134,8 +102,7 @@ int stand_in(Words... arguments) {
 
 constexpr auto stand_ins = []<std::size_t... entry>(std::index_sequence<entry...>) {
   return std::array<AnyCall*, originals.size()>{stand_in<entry>...};
-}
-(std::make_index_sequence<originals.size()>{});
+}(std::make_index_sequence<originals.size()>{});
 
 std::string name_of(std::size_t index) {
   if (index >= first_atomic) return std::string{atomics[index - first_atomic]};

@@ -1,0 +1,17 @@
+// Refuses the atomics in the block that a runtime emulates with a lock, which only one process's threads
+// take.
+#pragma once
+
+#include <cstdint>
+
+namespace fdsm::emulated_atomics {
+
+/// For a call of libatomic. Ends the process if that would take a lock for an object in the block.
+void check_object(std::uintptr_t object, std::uintptr_t bytes);
+
+/// Once GOMP_atomic_start has taken its lock for the code at `site`.
+void begin_section(const void* site);
+/// Before GOMP_atomic_end. Ends the process if the thread was seen to store to the block in between.
+void end_section();
+
+}  // namespace fdsm::emulated_atomics
