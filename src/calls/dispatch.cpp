@@ -3,6 +3,7 @@
 
 #include "calls/processes.h"
 #include "core/overloaded.h"
+#include "core/planted.h"
 
 namespace fdsm {
 namespace {
@@ -88,6 +89,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
                    if (unlock.broken) locks_.mark_broken(*holder, unlock.name);
                    if (unlock.unused) return blocked_.push_back(id);
                    if (process.maps) sections_.note_stores(pending.process);
+                   if (planted("unlock-saves-nothing") && process.borrows) return blocked_.push_back(id);
                    after_stores();
                  },
                  [&](call::Barrier& barrier) {
@@ -109,7 +111,7 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
                    finish(id, {});
                  },
                  [&](const call::Patience& patience) {
-                   process.patient = patience.as_the_job;
+                   process.patient = !planted("launcher-urges") && patience.as_the_job;
                    finish(id, {});
                  },
              },
@@ -266,7 +268,7 @@ void Processes::tick() {
     if (!processes_.at(pending->process).patient) urges_.note_call(pending->call, pending->since);
   }
   // A holder depends on its lock's shard whatever else it does, and with no call under way.
-  if (urges_.job_may_wait()) {
+  if (urges_.job_may_wait() && !planted("holder-urges-nobody")) {
     for (const auto& [holder, name] : locks_.ending_before(context_.now)) {
       if (name.space == LockSpace::program && !processes_.at(holder).patient)
         urges_.urge(context_.layout.shard_of(context_.layout.lock_page(name)));
@@ -362,7 +364,7 @@ Outcome Processes::withdraw(CallId id, Pending& pending) {
                        // restored block.
                        if (demand.bundle) {
                          for (PendingOperation& sent : demand.bundle->operations | std::views::filter(mine))
-                           sent.operation = {};
+                           if (!planted("cancelled-write-sent-again")) sent.operation = {};
                        }
                        const std::size_t unsent = std::erase_if(demand.operations, mine);
                        if (unsent != 0) process.operations.erase(id);
@@ -399,7 +401,8 @@ void Processes::cancel(CallId id) {
   if (pending == calls_.end()) return;
   Pending& made = *pending->second;
   // A caller whose timeouts are short would otherwise never be late.
-  if (!processes_.at(made.process).patient) urges_.note_call(made.call, Time{});
+  if (!processes_.at(made.process).patient && !planted("timeout-cannot-urge"))
+    urges_.note_call(made.call, Time{});
   // Its answer is there. A caller whose timeout is shorter than the exchange's patience would never get it.
   if (made.withheld) exchange_.release(made.process);
   if (made.withheld && !withholds(made)) return finish(id, *std::exchange(made.withheld, std::nullopt));

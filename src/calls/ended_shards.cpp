@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "calls/processes.h"
+#include "core/planted.h"
 #include "record/pages.h"
 
 namespace fdsm {
@@ -33,7 +34,8 @@ void Processes::shard_ended(ShardId shard, bool forgotten) {
       doomed.push_back(id);
   }
   for (const CallId id : doomed) fail(id, cause);
-  if (context_.lending() && coherence_.awaits_confirmation(shard)) stores_lost(shard);
+  if (context_.lending() && !planted("confirmation-waits-for-ever") && coherence_.awaits_confirmation(shard))
+    stores_lost(shard);
   // Unlocks and flushes wait for them. The node's own changes of the job record must never fail.
   coherence_.give_up_bundles(shard, context_.layout.control_page(job::record_page));
   std::vector<ProcessId> stuck = coherence_.take_faulters(shard);

@@ -1,5 +1,7 @@
 #include "calls/families.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 
 void Families::relate(ProcessId handle, const Kin& kin) {
@@ -10,6 +12,7 @@ void Families::relate(ProcessId handle, const Kin& kin) {
   names_.emplace(handle, kin.family);
   family.members.push_back({handle, kin.process});
   if (!kin.has_stored || family.open()) return;
+  if (planted("unknown-family-trusted")) return;
   if (!unknown) return close(family);
   open(family, handle);
   family.lost = true;
@@ -110,6 +113,7 @@ bool Families::is_synced(ProcessId handle) const {
 void Families::inherit(ProcessId handle, bool attempt_has_ended) {
   Family& family = family_of(handle);
   const auto after = std::exchange(member_of(handle).stored_after, {});
+  if (planted("ranks-stores-not-inherited")) return;
   if (!after) return;
   Save save{*after, context_.interval({})};
   for (std::uint32_t index = 0; index < context_.layout.shards(); ++index) {
@@ -183,14 +187,15 @@ std::optional<Rewind> Families::last_restore() {
     const Tenancy* tenancy = tenancies_.find(ShardId{index});
     if (tenancy == nullptr) continue;
     if (tenancy->view.rewind.number > last.number) last = tenancy->view.rewind;
-    vouched = vouched ||
-              (tenancy->writer && tenancy->state == Tenancy::State::active && tenancy->expiry > context_.now);
+    vouched = vouched || ((tenancy->writer || planted("reader-vouches-for-restores")) &&
+                          tenancy->state == Tenancy::State::active && tenancy->expiry > context_.now);
   }
   if (vouched) return last;
   // By turns, since that one may be out of reach too.
   const auto turn = static_cast<std::uint64_t>((context_.now - context_.started) / context_.lease_over(8));
   const ShardId next{static_cast<std::uint32_t>(scramble(turn) % shards)};
-  if (tenancies_.obtain(next, true) != nullptr) static_cast<void>(tenancies_.leased(next));
+  if (tenancies_.obtain(next, !planted("reader-vouches-for-restores")) != nullptr)
+    static_cast<void>(tenancies_.leased(next));
   return std::nullopt;
 }
 
@@ -198,7 +203,7 @@ Fate Families::fate(Family& family) {
   if (!family.lost && family.last_save) {
     const std::optional<Rewind> last = last_restore();
     if (!last) return Fate::not_known_yet;
-    family.lost = undoes(*last, *family.last_save);
+    if (!planted("undone-store-confirmed")) family.lost = undoes(*last, *family.last_save);
   }
   return family.lost ? Fate::undone : Fate::kept;
 }
@@ -207,7 +212,9 @@ Fate Families::fate(ProcessId handle) { return fate(family_of(handle)); }
 
 void Families::confirmed(ProcessId handle, Time stored) {
   if (!names_.contains(handle)) return;
-  if (Family& family = family_of(handle); family.open() && family.stored == stored) close(family);
+  if (Family& family = family_of(handle);
+      family.open() && (planted("sync-covers-later-store") || family.stored == stored))
+    close(family);
 }
 
 void Families::write_off(ProcessId handle) {

@@ -1,6 +1,7 @@
 // The calls that a job's ranks make together: how a rank enters one, and when it may leave.
 #include "calls/processes.h"
 #include "collective/tally.h"
+#include "core/planted.h"
 
 namespace fdsm {
 namespace {
@@ -195,8 +196,8 @@ void Processes::let_own_sections_in() {
     const Process& process = processes_.at(made->process);
     if (process.attempt == 0 || process.attempt != context_.attempt) continue;
     const auto from = own_sections_from_.find(process.rank);
-    if (from == own_sections_from_.end() || from->second == Time{} || context_.now < from->second ||
-        absent_.contains(process.rank) || !takes_checkpoint(made->process))
+    if (from == own_sections_from_.end() || planted("own-sections-never-let-in") || from->second == Time{} ||
+        context_.now < from->second || absent_.contains(process.rank) || !takes_checkpoint(made->process))
       continue;
     from->second = {};
     checkpoints_.note_own_section();
@@ -217,7 +218,8 @@ bool Processes::section_sleeps_since(Time since) const {
 
 bool Processes::puts_sections_off(ProcessId id, std::uint32_t thread) const {
   const Process& process = processes_.at(id);
-  if (puts_own_sections_off(id) && !in_section(id, thread)) return true;
+  if (!planted("section-begins-in-own-checkpoint") && puts_own_sections_off(id) && !in_section(id, thread))
+    return true;
   // A nested lock is part of a section that has begun, on whichever handle.
   if (process.attempt != 0 && checkpoints_.awaits_sections()) return !in_section(id, thread);
   return (coherence_.local().frozen() || process.held) && !in_section(id);

@@ -1,5 +1,7 @@
 #include "calls/inquiries.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -88,7 +90,9 @@ void Inquiries::cancel(CallId call) { inquiries_.erase(call); }
 
 void Inquiries::on(Peer /*from*/, const msg::Serving& serving) {
   for (auto& [call, inquiry] : inquiries_) {
-    if (inquiry.kind != Inquiry::Kind::restore || serving.restore < inquiry.rewind.number) continue;
+    if (inquiry.kind != Inquiry::Kind::restore ||
+        (!planted("delegate-answers-for-earlier-restore") && serving.restore < inquiry.rewind.number))
+      continue;
     for (const ShardId shard : serving.shards) inquiry.unanswered.erase(shard);
   }
 }
@@ -143,7 +147,7 @@ void Inquiries::take_witness(Inquiry& inquiry, Peer from, const msg::Standing& s
   if (standing.spread < inquiry.began) return;
   std::set<NodeId>& witnesses = inquiry.witnesses[{standing.shard, standing.view.generation}];
   witnesses.insert(from.node);
-  if (witnesses.size() >= quorum) inquiry.unanswered.erase(standing.shard);
+  if (planted("spread-to-a-minority") || witnesses.size() >= quorum) inquiry.unanswered.erase(standing.shard);
   if (inquiry.unanswered.empty()) inquiry.limit = context_.now + context_.lease_with_drift();
 }
 
@@ -177,7 +181,7 @@ void Inquiries::tick() {
     for (const NodeId node : inquiry.unheard) {
       links_.ping(node);
       // Pings alone would go on through a dead courier, and a healthy keeper would pass for missing.
-      if (inquiry.kind == Inquiry::Kind::survey) links_.keep_in_touch(node);
+      if (!planted("survey-only-pings") && inquiry.kind == Inquiry::Kind::survey) links_.keep_in_touch(node);
     }
   }
 }
@@ -204,11 +208,12 @@ Health Inquiries::health(const Inquiry& inquiry) const {
       const Host host = context_.host(seat.node);
       const bool caught_up =
           answered && std::ranges::count(standing->second.present, links_.peer(seat.node)) != 0;
-      const bool works = heard(seat.node) && links_.can_keep(seat.node);
+      const bool works = heard(seat.node) && (planted("failed-disk-is-a-copy") || links_.can_keep(seat.node));
       present += works && caught_up ? 1 : 0;
       if (!works) missing.insert(seat.node);
       if (answered && !caught_up) behind.insert(seat.node);
-      settled = settled && !host.retired && !links_.disk_in_doubt(seat.node);
+      settled =
+          settled && !host.retired && (planted("damaged-copy-is-a-copy") || !links_.disk_in_doubt(seat.node));
       health.lists_differ = health.lists_differ || (heard(seat.node) && !same_list(seat.node));
       const Crowding beside = crowding(host, directory_.keepers(shard));
       health.most_on_one_machine = std::max<std::uint32_t>(health.most_on_one_machine, beside.on_machines);
@@ -253,7 +258,7 @@ bool Inquiries::finished(Inquiry& inquiry) const {
            links_.away_for(node) < context_.timing.reply;
   };
   if (inquiry.kind == Inquiry::Kind::survey && context_.now >= inquiry.limit &&
-      std::ranges::any_of(inquiry.unheard, unexplained))
+      !planted("busy-keeper-is-missing") && std::ranges::any_of(inquiry.unheard, unexplained))
     inquiry.limit = inquiry.began + context_.timing.silence + context_.timing.reply;
   if (context_.now >= inquiry.limit) return true;
   if (!inquiry.unanswered.empty() && inquiry.kind != Inquiry::Kind::spread) return false;

@@ -1,5 +1,7 @@
 #include "calls/leftovers.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -38,7 +40,7 @@ void Leftovers::put_off() {
 
 void Leftovers::save() {
   if (!std::exchange(left_until_, std::nullopt)) return;
-  coherence_.debts().call_in(coherence_.frames().flush());
+  if (!planted("leftovers-never-saved")) coherence_.debts().call_in(coherence_.frames().flush());
   coherence_.local().retry_stalled();
 }
 

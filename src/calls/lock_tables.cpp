@@ -4,6 +4,7 @@
 
 #include "checkpoint/lock_page.h"
 #include "core/invariant.h"
+#include "core/planted.h"
 
 namespace fdsm {
 namespace {
@@ -72,6 +73,7 @@ void LockTables::follow(Table& table, const Rewind& restore) {
 
 void LockTables::free_all(Table& table, const Rewind& restore) {
   // Unless the block had changed hands by then, the checkpoint was that of the job that had it at the grant.
+  if (planted("restore-clears-overflowed-deaths")) table.deaths = {};
   const bool jobs_own = restore.changes <= table.block_changes;
   const auto uncut = [&](const auto& entry) {
     return jobs_own && !entry.second.cuttable && !entry.second.repaired && !entry.second.after_death;
@@ -122,7 +124,7 @@ void LockTables::handle(Table& table, Peer from, const msg::LockRequest& request
     line.insert(std::ranges::upper_bound(line, waiter.since, {}, &Waiter::since), waiter);
   };
 
-  table.interval = std::max(table.interval, request.interval);
+  if (!planted("locks-cut-at-the-commit")) table.interval = std::max(table.interval, request.interval);
   if (!holds) leave_line();
   if (request.kind == Ask::acquire || request.kind == Ask::reclaim) {
     if (holds) {
@@ -157,6 +159,7 @@ bool LockTables::is_dead(const Table& table, ShardId shard, const Tenancy& tenan
   if (holder.reclaimed) return false;
   // A holder goes on under its old lease until it has reclaimed, and that lease is over by now.
   const bool unclaimed_are_dead =
+      planted("lock-broken-early") ||
       context_.now > tenancy.active_since + context_.lease_with_drift() + grace(tenancy, holder);
   return unclaimed_are_dead || keeper_.lapsed_before(shard, table.generation, holder.peer) ||
          links_.outlived(holder.peer);
@@ -166,7 +169,8 @@ bool LockTables::is_dead(const Table& table, ShardId shard, const Tenancy& tenan
 Duration LockTables::grace(const Tenancy& tenancy, const Holder& holder) const {
   if (links_.superseded(holder.peer)) return {};
   links_.keep_in_touch(holder.peer.node);  // Or its deputy would not be asked.
-  Duration longest = links_.patience(holder.peer.node, tenancy.active_since);
+  Duration longest =
+      planted("reclaim-convicts") ? Duration{} : links_.patience(holder.peer.node, tenancy.active_since);
   if (links_.silent(holder.peer)) return longest;
   for (const Seat& seat : tenancy.view.seats) longest = std::max(longest, links_.grace(seat.node));
   return longest;
@@ -245,6 +249,7 @@ void LockTables::step(PageId page, Table& table) {
   follow_block(page, table);
   for (const auto& [from, request] : std::exchange(table.inbox, {})) handle(table, from, request);
   promote_waiters(table, context_.layout.shard_of(page), *tenancy);
+  if (planted("lock-table-lent") && context_.lending()) table.changed = false;
   std::exchange(table.changed, false) ? save(page, table) : answer(table);
 }
 

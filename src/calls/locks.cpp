@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/invariant.h"
+#include "core/planted.h"
 
 namespace fdsm {
 
@@ -81,7 +82,8 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
   ticket.good_until = tenancy->expiry;
   ticket.rewind = tenancy->view.rewind.number;
   const CallId call = *std::exchange(ticket.call, std::nullopt);
-  users_.finish(call, {ticket.after_death ? Outcome::holder_died : Outcome::ok, ticket.rewind});
+  const bool after_death = ticket.after_death && !planted("holders-death-not-told");
+  users_.finish(call, {after_death ? Outcome::holder_died : Outcome::ok, ticket.rewind});
 }
 
 bool Locks::release(ProcessId process, CallId call, const call::Unlock& unlock, SectionReport section) {
@@ -106,7 +108,7 @@ void Locks::ask_again() {
 }
 
 void Locks::give_up(std::uint64_t number, Ticket& ticket) {
-  ticket.ever_sent ? ask(number, ticket, Ask::cancel) : erase(number);
+  planted("unsent-tickets-pile-up") || ticket.ever_sent ? ask(number, ticket, Ask::cancel) : erase(number);
 }
 
 void Locks::erase(std::uint64_t number) {
@@ -229,7 +231,8 @@ std::vector<LockLimit> Locks::limits() {
   for (auto& [number, ticket] : tickets_) {
     if (ticket.ask != Ask::reclaim) continue;
     const Time good = good_until(ticket);
-    if (ticket.name.space == LockSpace::program) limits.push_back({ticket.process, good});
+    if (ticket.name.space == LockSpace::program && !planted("holder-outruns-its-lock"))
+      limits.push_back({ticket.process, good});
   }
   return limits;
 }

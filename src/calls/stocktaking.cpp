@@ -1,5 +1,7 @@
 #include "calls/stocktaking.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 
 static_assert(Layout::most_shard_pages <= 8 * page_size, "a shard's bits must fit in a page");
@@ -51,7 +53,7 @@ void Stocktaking::on(Peer from, const msg::Stocktake& question) {
   // Without its lease, a steward may have been replaced, and would miss all that was written since.
   const bool speaks = view.steward == context_.self &&
                       tenancies_.in(question.shard, view.generation) != nullptr &&
-                      tenancies_.leased(question.shard);
+                      (planted("stocktake-without-lease") || tenancies_.leased(question.shard));
   if (!speaks) return links_.post(from.node, msg::Opened{question.shard, view});
   links_.post(from.node, msg::Stock{question.nonce, pages_in_use(question.shard, view.generation)});
 }

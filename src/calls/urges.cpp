@@ -1,6 +1,7 @@
 #include "calls/urges.h"
 
 #include "core/overloaded.h"
+#include "core/planted.h"
 
 namespace fdsm {
 
@@ -8,6 +9,7 @@ namespace fdsm {
 bool Urges::job_may_wait() const { return context_.era.exclusive % 2 == 1 || !context_.era.informed; }
 
 void Urges::note_fault(ProcessId process, PageId page) {
+  if (planted("early-load-cannot-urge") && !job_may_wait()) return;
   young_faults_.emplace_back(context_.now, Fault{page, process});
 }
 
@@ -23,7 +25,7 @@ void Urges::note_call(const Call& call, Time since) {
                  // Its holder may be a rank that waits for any other shard.
                  [&](const call::Lock& lock) {
                    urge(layout.shard_of(layout.lock_page(lock.name)));
-                   if (lock.name.space != LockSpace::program ||
+                   if (planted("lock-urges-only-its-keepers") || lock.name.space != LockSpace::program ||
                        context_.now - std::max(since, all_urged_for_lock_at_) < context_.timing.lease)
                      return;
                    all_urged_for_lock_at_ = context_.now;

@@ -1,6 +1,7 @@
 #include "checkpoint/agent.h"
 
 #include "core/invariant.h"
+#include "core/planted.h"
 #include "record/encoding.h"
 #include "record/events.h"
 
@@ -49,6 +50,9 @@ Task Agent::submit(const job::Event& event, job::Submitted& result, const std::f
     const auto next = job::apply(record_, event);
     result.applied = (allowed == nullptr || (*allowed)()) && next;
     result.record = result.applied ? *next : record_;
+    if (planted("overtaken-checkpoint-counts") && std::holds_alternative<job::CloseBlock>(event) &&
+        record_.block.now == Block::keeping)
+      result.applied = false;
     if (!result.applied && current) co_return;
     if (result.applied) {
       const Call swap = job::swap_in(*next, context_.layout);

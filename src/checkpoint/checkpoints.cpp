@@ -5,6 +5,7 @@
 #include <set>
 
 #include "collective/tally.h"
+#include "core/planted.h"
 #include "record/encoding.h"
 #include "record/events.h"
 
@@ -97,7 +98,7 @@ Task Checkpoints::carry_out() {
   // Otherwise the disks would stand idle from the last checkpoint's end until this one's pages are packed.
   if (!restores && write_back_.busy()) coherence_.sweep().begin_early();
   // A commit that came after a restore would name a checkpoint whose versions are gone.
-  while (!await_commit()) co_await call_.pause();
+  while (!(planted("restore-overtakes-commit") && restores) && !await_commit()) co_await call_.pause();
   if (restores) co_await restore();
   if (!restores) co_await take();
   has_copied_ = must_prepare_again_ = false;
@@ -120,7 +121,7 @@ Task Checkpoints::take() {
   // A rank that has yet to come may need a store or a section of this node's first.
   co_await meet(use_locks() || veto_ != Veto::none || copies_ != Copies::none);
   bool copies = false;
-  if (call_.going() && objected()) co_await hear_objections(copies);
+  if (!planted("veto-goes-unheard") && call_.going() && objected()) co_await hear_objections(copies);
   // A section may change the block together with a kept file or a variable.
   if (call_.going() && copies) co_await quiesce();
   const Time met = context_.now;
@@ -144,8 +145,10 @@ Task Checkpoints::take() {
 
 Task Checkpoints::cut_and_save(Saving saving, bool stops) {
   if (!objected()) {
-    const bool section_began = use_locks() || must_prepare_again_;
+    const bool section_began = (!planted("cut-through-late-section") && use_locks()) || must_prepare_again_;
     if (!section_began) co_await call_.cut(saving);
+    if (planted("interval-rises-at-freeze") && saving == Saving::overlapped)
+      context_.begun = {restore_, context_.era.checkpoint + 1};
     co_await meet(section_began);
     if (objected()) ++context_.counters.cuts_repeated;
   }
@@ -233,7 +236,8 @@ Task Checkpoints::quiesce() {
     call_.enter(Phase::called);
     co_await await_sections(patience);
     const Time long_ago = context_.now - leases_of_sleep * context_.settings.lease;
-    co_await meet(began <= long_ago && users_.section_sleeps_since(long_ago));
+    co_await meet(!planted("sleeping-section-awaited") && began <= long_ago &&
+                  users_.section_sleeps_since(long_ago));
     if (objected()) co_return void(call_.answer = refusal(section_sleeps));
   }
 }
@@ -244,7 +248,8 @@ Task Checkpoints::await_sections(Duration patience) {
 }
 
 Task Checkpoints::save(std::uint64_t step, Saving saving, bool stops) {
-  const bool waits = saving != Saving::overlapped || context_.stopping();
+  const bool waits =
+      saving != Saving::overlapped || (!planted("ranks-leave-the-stop") && context_.stopping());
   hastened_ = saving != Saving::overlapped;
   if (saving == Saving::overlapped) context_.begun = {restore_, context_.era.checkpoint + 1};
   // The pacer takes a checkpoint's time for its cost, and would answer a slow one with a far longer gap.
@@ -264,7 +269,8 @@ Task Checkpoints::commit(std::uint64_t step, Saving saving, Purpose purpose, boo
   co_await write_back_.replicate(saving);
   replicated_at_ = context_.now;
   if (leads()) {
-    while (!meetings_.others_have_come(Lane::background)) co_await write_back_.pause();
+    while (!planted("commit-before-others-have-paid") && !meetings_.others_have_come(Lane::background))
+      co_await write_back_.pause();
     job::Commit commit{.attempt = context_.attempt,
                        .step = step,
                        .lent = saving != Saving::unlent,

@@ -1,6 +1,7 @@
 #include "checkpoint/lone_calls.h"
 
 #include "collective/tally.h"
+#include "core/planted.h"
 #include "record/events.h"
 
 namespace fdsm {
@@ -25,8 +26,8 @@ std::optional<Answer> LoneCalls::start(ProcessId process, const call::Checkpoint
       old != calls_.end() && old->second.caller != Lone::Caller::waits && !old->second.busy()) {
     const Era& era = context_.era;
     const Milestones& reached = old->second.reached;
-    if (call.anew || old->second.stored || era.checkpoint > reached.checkpoint ||
-        era.arrangement.restores > reached.restore)
+    if ((call.anew && !planted("repeat-takes-up-outdated-call")) || old->second.stored ||
+        era.checkpoint > reached.checkpoint || era.arrangement.restores > reached.restore)
       calls_.erase(old);
   }
   const auto [entry, fresh] = calls_.try_emplace(process, parts_, process);
@@ -34,7 +35,8 @@ std::optional<Answer> LoneCalls::start(ProcessId process, const call::Checkpoint
   if (fresh) launch(lone, call);
   if (lone.call.purpose != call.purpose) return refusal(call_again(lone.call.purpose));
   const bool repeats = std::exchange(lone.caller, Lone::Caller::waits) != Lone::Caller::waits;
-  if (repeats && (call.anew || lone.stored)) lone.outdated_by = call;
+  if (!planted("repeat-takes-up-outdated-call") && repeats && (call.anew || lone.stored))
+    lone.outdated_by = call;
   return std::nullopt;
 }
 

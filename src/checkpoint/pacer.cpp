@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "collective/tally.h"
+#include "core/planted.h"
 
 namespace fdsm {
 namespace {
@@ -77,13 +78,15 @@ std::optional<Cadence> Pacer::note_saved() {
   if (!state_.started) return std::nullopt;
   state_.cadence.note_checkpoint(state_.preparing + context_.now - state_.cut_at,
                                  context_.now - state_.up_since);
+  if (planted("cost-not-recorded")) return std::nullopt;
   return state_.cadence;
 }
 
 std::uint64_t Pacer::limit() const {
-  if (choosing()) return 0;
+  if (choosing()) return planted("credits-while-choosing") ? state_.horizon : 0;
   if (state_.stopping && !wants_one()) return 0;
-  return wants_one() ? state_.last_ordinary.value_or(0) : state_.horizon;
+  return wants_one() ? state_.last_ordinary.value_or(0)
+                     : state_.horizon + (planted("lead-without-limit") ? 100'000 : 0);
 }
 
 Duration Pacer::period() const {
@@ -140,10 +143,11 @@ bool Pacer::vote(bool under_way) {
   if (!has_news && !choosing() && since_last_poll < state_.cadence.slack() / 2) return false;
 
   const Duration step = std::max(state_.step, context_.now - state_.stepped_at);
-  const Duration gap =
-      std::min(state_.cadence.gap(context_.now - state_.up_since), state_.cadence.longest_gap(step));
+  const Duration gap = std::min(state_.cadence.gap(context_.now - state_.up_since),
+                                state_.cadence.longest_gap(planted("room-for-one-step") ? Duration{} : step));
   const bool time_is_up = !under_way && context_.now - state_.cut_at >= gap;
-  const bool gap_is_over = state_.leads && !wants_one() && !choosing() && (time_is_up || state_.stopping);
+  const bool gap_is_over = state_.leads && !wants_one() && !choosing() &&
+                           (time_is_up || (!planted("stop-waits-for-the-gap") && state_.stopping));
   const Vote ours{.behind = -static_cast<std::int64_t>(slowest),
                   .ahead = static_cast<std::int64_t>(fastest),
                   .since_last_poll = since_last_poll.count(),
@@ -165,7 +169,7 @@ void Pacer::count(const Tally& whole) {
     std::copy_n(partial.values.begin(), std::min(partial.values.size(), bytes.size()), bytes.begin());
   const auto all = std::bit_cast<Vote>(bytes);
   if (choosing()) {
-    state_.last_ordinary = all.ahead;
+    state_.last_ordinary = planted("slowest-step-chosen") ? -all.behind : all.ahead;
     ++context_.counters.steps_chosen;
   } else if (all.wanted != 0) {
     state_.wanted = all.wanted;

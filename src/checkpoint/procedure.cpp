@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "core/planted.h"
 #include "record/events.h"
 
 namespace fdsm {
@@ -50,14 +51,16 @@ Task Procedure::cut(Saving saving) {
   while (!coherence.sweep().done()) co_await pause();
   const std::uint64_t mark = overlap ? frames.snapshot_all() : frames.flush();
   if (!overlap) debts.call_in_unmoved();
-  while (!frames.cleaned(mark) || coherence.local().block_bundles_pending()) co_await pause();
+  while ((!frames.cleaned(mark) && !planted("meeting-before-snapshot")) ||
+         coherence.local().block_bundles_pending())
+    co_await pause();
   debts.close_interval();
 }
 
 Task Procedure::replicate(Saving saving) {
   Debts& debts = parts_.coherence.debts();
   debts.pay_interval(yields(saving));
-  while (!debts.interval_paid()) co_await pause();
+  while (!planted("commit-before-debts-are-paid") && !debts.interval_paid()) co_await pause();
 }
 
 // Any node that takes no part may have stores that belong in the checkpoint, and would take its next writes
@@ -80,7 +83,8 @@ Task Procedure::commit(job::Commit& commit, bool others_write, const Change& cha
   job::Submitted committed;
   const std::uint32_t came_after = parts_.record.checkpoint;
   for (std::uint8_t tries = 0; going() && !committed.applied;) {
-    const std::uint8_t seniority = seniority_after(parts_.record.checkpoint - came_after);
+    const std::uint8_t seniority =
+        planted("checkpoints-in-no-order") ? 0 : seniority_after(parts_.record.checkpoint - came_after);
     const job::Event close = job::CloseBlock{commit.attempt, Block::keeping, tries, seniority};
     if (closes) co_await change(close, closed);
     // Of those that share a closing only the quickest commits, which could be another each time.
@@ -99,6 +103,7 @@ Task Procedure::commit(job::Commit& commit, bool others_write, const Change& cha
     if (going()) co_await change(conclude, committed);
     const bool too_slow = parts_.record.checkpoint == closed.record.checkpoint &&
                           parts_.record.block.seniority() <= closed.record.block.seniority();
+    if (planted("overtaken-checkpoint-counts") && closes && !too_slow) break;
     if (too_slow && tries < most_doublings_of_a_wait) ++tries;
   }
   // This node knows of the commit, and need not wait until all do.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -43,6 +45,7 @@ void Borrowed::ask_for_more() {
 }
 
 void Borrowed::confirm(std::uint64_t mark) {
+  if (planted("borrowed-forgotten-at-answer")) shards_.clear();
   const auto entry = awaited_.find(mark);
   if (entry == awaited_.end()) return;
   if (--entry->second == 0) awaited_.erase(entry);
@@ -51,7 +54,9 @@ void Borrowed::confirm(std::uint64_t mark) {
 }
 
 void Borrowed::follow_era() {
-  std::erase_if(shards_, [&](const auto& entry) { return entry.second.interval < context_.era.checkpoint; });
+  std::erase_if(shards_, [&](const auto& entry) {
+    return planted("borrowed-forgotten-at-any-commit") || entry.second.interval < context_.era.checkpoint;
+  });
   if (context_.lending()) return;
   shards_.clear();
   awaited_.clear();

@@ -1,6 +1,7 @@
 #include "coherence/debts.h"
 
 #include "core/invariant.h"
+#include "core/planted.h"
 
 namespace fdsm {
 namespace {
@@ -15,7 +16,9 @@ Debts::Debt* Debts::replaceable(PageId page, Version later) {
   if (last == last_.end()) return nullptr;
   Debt& debt = last->second->second;
   const bool follows = debt.version.generation == later.generation && debt.version.serial < later.serial;
-  return debt.state <= State::due && follows && debt.version.interval == later.interval ? &debt : nullptr;
+  const bool same_interval =
+      debt.version.interval == later.interval || planted("debt-replaced-across-intervals");
+  return debt.state <= State::due && follows && same_interval ? &debt : nullptr;
 }
 
 void Debts::incur(const Page& page) {
@@ -34,7 +37,8 @@ void Debts::incur(const Page& page) {
 void Debts::incur(Extent extent, std::uint64_t place, bool pay_now) {
   context_.counters.pages_in_extents += extent.pages.size();
   const PageId first = extent.pages.front().page;
-  const Entry entry = add(place, {.page = first, .extent = std::move(extent)});
+  const Entry entry = add(planted("sync-passes-an-extent") ? UINT32_MAX + place : place,
+                          {.page = first, .extent = std::move(extent)});
   if (pay_now) pay(entry, false);
 }
 
@@ -83,7 +87,7 @@ void Debts::make_due_by_page(std::deque<std::uint64_t>& line, Wanted wanted) {
 
 void Debts::call_in(std::uint64_t mark) {
   // An extent that is being paid in the background may have parcels that still wait for a lull.
-  if (!paid(mark)) saver_.hurry();
+  if (!planted("sync-waits-for-a-lull") && !paid(mark)) saver_.hurry();
   for (auto entry = debts_.upper_bound(called_in_); entry != debts_.end() && entry->first <= mark; ++entry)
     make_due(entry, awaited_);
   called_in_ = std::max(called_in_, mark);
@@ -118,6 +122,7 @@ void Debts::call_in_unmoved() {
 
 void Debts::close_interval() {
   for (auto& [place, debt] : debts_) {
+    if (planted("extent-outside-checkpoint") && !debt.extent.pages.empty()) continue;
     if (!debt.excused && !std::exchange(debt.in_checkpoint, true)) ++owed_to_checkpoint_;
   }
   std::map<NodeId, msg::Overtaken> hints;
@@ -164,6 +169,10 @@ Debts::Entry Debts::erase(Entry entry) {
 }
 
 void Debts::pay(Entry entry, bool in_background, std::function<void()> then) {
+  if (planted("debt-leaves-with-its-page")) {
+    const Page* page = table_.find(entry->second.page);
+    if (page == nullptr || page->role != Role::owner) return void(erase(entry));
+  }
   Debt& debt = entry->second;
   debt.state = State::paying;
   ++paying_;

@@ -1,5 +1,7 @@
 #include "coherence/early_saves.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -74,7 +76,8 @@ void EarlySaves::look() {
     if (stripe.state != Stripe::State::watched || stripe.changes > most_changes) continue;
     if (!rests(stripe)) {
       ++watched;
-    } else if (trusted_.contains(stripe_of(stripe.pages.front())) || context_.settings.rash_early_saves) {
+    } else if (planted("early-save-without-trial") || trusted_.contains(stripe_of(stripe.pages.front())) ||
+               context_.settings.rash_early_saves) {
       stripe.state = Stripe::State::finished;
       finished_.push_back(&stripe);
     } else {

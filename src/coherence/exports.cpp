@@ -1,5 +1,7 @@
 #include "coherence/exports.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 
 const Exports::Export* Exports::behind(const Reader& entry) const {
@@ -12,13 +14,15 @@ const Exports::Export* Exports::behind(const Reader& entry) const {
 // Any other entry may stand for pages that an earlier writer has sent, and that are still mapped.
 bool Exports::may_join(const Page& page, Peer reader) const {
   return std::ranges::all_of(page.copy_set, [&](const Reader& entry) {
-    return entry.tenant.peer != reader || behind(entry) != nullptr;
+    return planted("import-replaces-any-entry") || entry.tenant.peer != reader || behind(entry) != nullptr;
   });
 }
 
 bool Exports::begin(ProcessId writer, Peer reader, const msg::Import& import) {
   const PageRun run{import.subject.page, import.count};
-  const auto rival = [&](const Export& one) { return one.process != writer && one.run.overlaps(run); };
+  const auto rival = [&](const Export& one) {
+    return !planted("two-writers-export") && one.process != writer && one.run.overlaps(run);
+  };
   Memory& memory = context_.ports.memory;
   if (!memory.may_entrust(writer, run, Access::write) || std::ranges::any_of(exports_, rival)) return false;
   Roster& roster = *memory.roster(writer);
@@ -69,6 +73,7 @@ std::vector<PageRun> Exports::leave(ProcessId process) {
 std::optional<ProcessId> Exports::gatekeeper(const Page& page) const {
   const Export* any = nullptr;
   for (const Reader& entry : page.copy_set) {
+    if (planted("gated-beside-copy") && behind(entry) == nullptr) continue;
     any = behind(entry);
     if (any == nullptr) return std::nullopt;
   }

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "core/hashing.h"
+#include "core/planted.h"
 
 namespace fdsm {
 
@@ -15,6 +16,7 @@ Fingerprint Fingerprinter::operator()(const PageBytes& bytes) const {
   static constexpr PageBytes zeros{};
   if (bytes == zeros) return {};
   const auto pass = [&](const Key& key) {
+    if (planted("unkeyed-fingerprint")) return XXH3_64bits(bytes.data(), bytes.size());
     return XXH3_64bits_withSecret(bytes.data(), bytes.size(), key.data(), sizeof key);
   };
   return {pass(keys_[0]), pass(keys_[1])};

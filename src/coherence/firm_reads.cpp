@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "core/planted.h"
+
 namespace fdsm {
 
 // Only a guess if the page is elsewhere. An ordinary read leaves a copy, and is sent back if the page is
 // lent.
 bool FirmReads::may_be_lent(Page& page) const {
+  if (planted("calls-borrow") && page.loaded()) return false;
   if (page.loaded() || page.role == Role::owner) return page.lent();
   return context_.job_lends() && context_.layout.in_block(page.id) && page.restless;
 }
@@ -59,7 +62,7 @@ bool FirmReads::serve(Page& page) {
                    .version = page.version,
                    .bytes = frames_.snapshot(page),
                    .was_saved = !page.unsaved};
-  if (answer.was_saved) {
+  if (planted("firm-answer-before-save") || answer.was_saved) {
     for (const msg::Request& request : requests) reply(request, answer);
     return true;
   }
@@ -77,6 +80,11 @@ void FirmReads::reply(const msg::Request& request, msg::Firm answer) {
   answer.subject = request.subject;
   answer.serial = request.serial;
   answer.hops = request.hops;
+  if (planted("firm-answer-with-latest")) {
+    Page* page = table_.find(request.subject.page);
+    if (page != nullptr && page->loaded() && page->access != Access::write)
+      answer.bytes = frames_.snapshot(*page);
+  }
   if (request.kind == msg::Request::Kind::confirm) answer.bytes = nullptr;
   links_.send(request.from.peer, std::move(answer));
 }

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -112,18 +114,19 @@ void Imports::end(PageRun run) {
       roster->imports[import.slot].serial = 0;
       ++roster->edition;
     }
-    end(import.run);
+    if (!planted("import-ends-alone")) end(import.run);
     context_.ports.memory.revoke(import.process, import.run);
-    note_borrowed(import);
+    if (!planted("ended-import-not-borrowed")) note_borrowed(import);
     links_.send(import.owner,
                 msg::ImportEnded{{import.run.first, import.generation}, import.run.count, import.serial});
     ended_.push_back(import);
+    if (planted("import-ends-alone")) return;
   }
 }
 
 void Imports::end(ShardId shard) {
   const std::uint64_t pages = context_.layout.shard_pages();
-  end(PageRun{PageId{raw(shard) * pages}, pages});
+  if (!planted("import-outlasts-tenancy")) end(PageRun{PageId{raw(shard) * pages}, pages});
 }
 
 void Imports::leave(ProcessId process) {

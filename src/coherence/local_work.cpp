@@ -1,5 +1,7 @@
 #include "coherence/local_work.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -19,7 +21,7 @@ bool LocalWork::serve_readers(Page& page) {
     return false;
   }
   // Installed for reading, it would count as saved.
-  if (!page.resident() && page.dirty != 0) return true;
+  if (!planted("stranded-store-read") && !page.resident() && page.dirty != 0) return true;
   if (frames_.under_load(page) && !page.resident()) {
     if (demand.read || demand.saved || !demand.waiters.empty()) stall(page);
     if (page.saved()) answer_reads(page);
@@ -46,14 +48,17 @@ bool LocalWork::serve_readers(Page& page) {
   bool needs_saving = !demand.reads.empty();
   std::erase_if(demand.waiters, [&](const Waiter& waiter) {
     if (!reached(waiter)) return false;
-    if (!page.saved() && !(waiter.could_load && open_to_ranks(page))) {
+    if (!page.saved() &&
+        !((waiter.could_load && open_to_ranks(page)) || (planted("wait-borrows") && page.lent()))) {
       (page.lent() ? demand.saved : needs_saving) = true;
       return false;
     }
     users_.finish(waiter.call, {.value = frames_.word(page, waiter.offset)});
     return true;
   });
+  if (planted("read-of-unsaved") && page.access != Access::write) return answer_reads(page), false;
   if (page.saved()) return answer_reads(page), false;
+  if (planted("calls-borrow") && page.dirty == 0) answer_reads(page);
   if (needs_saving || demand.saved) return true;
   if (page.dirty != 0 && !demand.waiters.empty()) table_.wake_at(page, context_.now + waiter_poll);
   return false;

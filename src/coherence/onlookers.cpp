@@ -1,5 +1,7 @@
 #include "coherence/onlookers.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -20,7 +22,9 @@ bool Onlookers::puts_off(ProcessId process, PageId page) {
   const auto rest = resting_.find(page);
   if (rest == resting_.end() || rest->second <= context_.now) return false;
   // An instruction that needs two pages would lose the lower during the rest, each time round.
-  if (last_served_ < page && context_.ports.memory.awaited(last_served_) == Awaited::later) return false;
+  if (!planted("monitor-rests-within-a-load") && last_served_ < page &&
+      context_.ports.memory.awaited(last_served_) == Awaited::later)
+    return false;
   // It has had both, and has only come round a loop. The lower must not be held for the rest.
   if (Page* lower = served_before_ < page ? table_.find(served_before_) : nullptr;
       lower != nullptr && lower->shown && lower->resident()) {

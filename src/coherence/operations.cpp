@@ -2,6 +2,7 @@
 
 #include "coherence/frames.h"
 #include "core/invariant.h"
+#include "core/planted.h"
 
 namespace fdsm {
 
@@ -36,7 +37,7 @@ std::uint64_t Draft::apply(const Operation& operation) {
 bool Draft::apply(const msg::Request& bundle) {
   auto receipt = std::ranges::find(body_.receipts, bundle.from.peer, &Receipt::sender);
   if (receipt == body_.receipts.end()) receipt = body_.receipts.insert(receipt, {bundle.from.peer});
-  if (receipt->bundle >= bundle.serial) return false;
+  if (!planted("operation-applied-twice") && receipt->bundle >= bundle.serial) return false;
   receipt->bundle = bundle.serial;
   receipt->results.clear();
   for (const Operation& operation : bundle.operations) receipt->results.push_back(apply(operation));

@@ -1,5 +1,7 @@
 #include "coherence/page_table.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -83,7 +85,7 @@ void PageTable::forfeit(ShardId id) {
   Shard& shard = this->shard(id);
   dormant_ -= std::exchange(shard.dormant, {}).size();
   shard.usual_owner = {};
-  shard.usual_grantor_trusted = false;
+  if (!planted("grantor-outlasts-generation")) shard.usual_grantor_trusted = false;
   shard.reclaimed.clear();
 }
 

@@ -2,6 +2,8 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -55,7 +57,7 @@ void Puller::drop(std::span<PageGroup> groups) {
         news.emplace_back(page->hint, msg::Done{{group.first, tenancy->view.generation}, 0, page->serial});
       news.back().second.pages |= PageGroup::of(id).pages;
       spoil(id, page->serial);
-      frames_.drop_copy(*page);
+      if (!planted("done-while-mapped")) frames_.drop_copy(*page);
       page->activity ? table_.wake(*page) : table_.tidy(*page);
     });
   }
@@ -68,7 +70,9 @@ void Puller::drop(std::span<PageGroup> groups) {
 // request for good, and forget an earlier copy along with the pushed one.
 Peer Puller::source_of(PageId id) {
   const Page* page = table_.find(id);
-  if (covers(id) || (page != nullptr && (page->role != Role::none || requested(*page)))) return {};
+  if (covers(id) ||
+      (page != nullptr && (page->role != Role::none || requested(*page)) && !planted("pull-beside-copy")))
+    return {};
   if (page != nullptr && page->hint != Peer{}) return page->hint;
   return table_.shard(context_.layout.shard_of(id)).usual_owner;
 }
@@ -147,7 +151,9 @@ void Puller::spoil(PageId page, std::uint64_t serial) {
 std::optional<Puller::Pending> Puller::take_pending(Peer from, const msg::Push& push) {
   const auto pulls = pending_.find(push.subject.page);
   if (pulls == pending_.end()) return std::nullopt;
-  const auto found = std::ranges::find(pulls->second, push.serial, &Pending::serial);
+  const auto found = planted("push-for-another-pull")
+                         ? pulls->second.end() - 1
+                         : std::ranges::find(pulls->second, push.serial, &Pending::serial);
   if (found == pulls->second.end() || found->owner != from) return std::nullopt;
   Pending pull = std::move(*found);
   pulls->second.erase(found);
@@ -162,13 +168,13 @@ bool Puller::take_copy(Page& page, const Pending& pull, msg::PushedPage& copy) {
   page.role = Role::reader;
   page.serial = pull.serial;
   page.note_copy(copy.version);
-  page.unsaved = page.restless = copy.unsaved;
+  if (!planted("dirty-push-passes-for-saved")) page.unsaved = page.restless = copy.unsaved;
   page.seen = true;
   page.read_once = false;
   page.touched_at = Time{};
   if (page.activity) page.traffic().timer = never;  // Its next step sets any that it still needs.
   frames_.fill(page, std::move(copy.bytes));
-  borrowed_.note(page);
+  if (!planted("push-not-borrowed")) borrowed_.note(page);
   ++context_.counters.pages_fetched;
   return true;
 }
@@ -178,8 +184,9 @@ void Puller::on(Peer from, msg::Push push) {
   const std::optional<Pending> pull = take_pending(from, push);
   if (!pull) return void(++context_.counters.messages_refused);
   if (active_tenancy(push.subject.page) == nullptr) return;
-  const bool visible =
-      tenancies_.leased(context_.layout.shard_of(push.subject.page)) && !context_.restoring();
+  const bool visible = (planted("push-shown-without-lease") ||
+                        tenancies_.leased(context_.layout.shard_of(push.subject.page))) &&
+                       !context_.restoring();
   const PageGroup mapped{pull->group.first, pull->mapped};
   PageGroup missing = pull->group;
   OneEach<Page*> idle;

@@ -1,5 +1,7 @@
 #include "coherence/pusher.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -109,6 +111,8 @@ void Pusher::look_at_hastened() {
 void Pusher::on(Peer from, const msg::Done& done) {
   PageGroup{done.subject.page, done.pages}.for_each([&](PageId id) {
     Page* page = table_.find(id);
+    if (planted("opened-before-last-done") && page != nullptr)
+      std::erase_if(page->copy_set, [&](const Reader& one) { return one.tenant.peer != from; });
     if (page != nullptr && invalidation_.drop(*page, from, done.serial) && page->rewritten)
       to_open_.push_back(id);
   });
@@ -142,15 +146,18 @@ bool Pusher::grant(Peer reader, const msg::Import& import) {
   });
   if (pages.size() != run.count) return false;
   for (Page* page : pages) {
+    if (planted("exported-while-open")) continue;
     if (page->gated) continue;
     if (page->access == Access::write) frames_.protect_in_passing(*page);
     to_open_.push_back(page->id);
   }
   frames_.apply();
   if (!exports_.begin(*writer, reader, import)) return false;
+  if (planted("waiting-store-misses-the-import") && contested(*pages[0])) return true;
   for (Page* page : pages) {
     std::erase_if(page->copy_set, [&](const Reader& entry) { return entry.tenant.peer == reader; });
-    page->copy_set.emplace_back(Reader{{reader, import.tenancy}, import.serial});
+    if (!planted("exported-outside-copy-set"))
+      page->copy_set.emplace_back(Reader{{reader, import.tenancy}, import.serial});
   }
   return true;
 }
@@ -167,6 +174,7 @@ void Pusher::ungate(std::span<const PageRun> runs) {
   for (const PageRun run : runs) {
     for (const PageId id : run.pages()) {
       Page* page = table_.find(id);
+      if (planted("gate-outlasts-export")) continue;
       if (page == nullptr || !page->gated) continue;
       frames_.protect_in_passing(*page);
       to_open_.push_back(id);
@@ -179,7 +187,9 @@ template <class Visit>
 void Pusher::for_each_owned(const Order& order, Visit visit) {
   const Subject subject = order.pull.subject;
   const Tenancy* tenancy = tenancies_.in(context_.layout.shard_of(subject.page), subject.generation);
-  if (tenancy == nullptr || tenancy->state != Tenancy::State::active || tenancy->lapsed) return;
+  if (tenancy == nullptr || tenancy->state != Tenancy::State::active ||
+      (tenancy->lapsed && !planted("pushed-without-lease")))
+    return;
   if (raw(subject.page) % PageGroup::size != 0) return;
   order.group().for_each([&](PageId id) {
     Page* page = context_.layout.in_block(id) ? table_.find(id) : nullptr;
@@ -188,7 +198,8 @@ void Pusher::for_each_owned(const Order& order, Visit visit) {
 }
 
 bool Pusher::save_first(Order& order) {
-  if (lends_to(order) || std::exchange(order.saved_for, true)) return false;
+  if (planted("pushed-dirty-to-anybody") || lends_to(order) || std::exchange(order.saved_for, true))
+    return false;
   bool any = false;
   for_each_owned(order, [&](Page& page) {
     if (page.saved() || frames_.abandoned()) return;
@@ -199,10 +210,13 @@ bool Pusher::save_first(Order& order) {
 }
 
 bool Pusher::may_push(Page& page, const Order& order) {
-  if (contested(page) || !(page.saved() || lends_to(order))) return false;
+  if ((contested(page) && !planted("pushed-amid-round")) ||
+      !(planted("pushed-dirty-to-anybody") || page.saved() || lends_to(order)))
+    return false;
   // The reader has asked again since, and may have that copy.
   return std::ranges::none_of(page.copy_set, [&](const Reader& reader) {
-    return reader.tenant.peer == order.reader && reader.serial > order.pull.serial;
+    return reader.tenant.peer == order.reader && reader.serial > order.pull.serial &&
+           !planted("late-pull-replaces-reader");
   });
 }
 
@@ -213,15 +227,17 @@ void Pusher::push(const Order& order) {
   for_each_owned(order, [&](Page& page) {
     if (page.access == Access::write || !may_push(page, order)) return;
     std::erase_if(page.copy_set, [&](const Reader& reader) { return reader.tenant.peer == order.reader; });
-    page.copy_set.push_back({{order.reader, pull.tenancy}, pull.serial});
+    if (!planted("pushed-outside-copy-set"))
+      page.copy_set.push_back({{order.reader, pull.tenancy}, pull.serial});
     // A guess that the page is about to be written would take the copy back.
     if (page.activity && page.demand().faulted_at == Time{}) page.demand().write = false;
 
     Version version = page.version;
     if (page.dirty != 0) {
-      version.generation = msg::PushedPage::while_dirty;
+      if (!planted("dirty-push-has-a-version")) version.generation = msg::PushedPage::while_dirty;
       const View& view = tenancies_.find(context_.layout.shard_of(page.id))->view;
-      version.interval = std::max(version.interval, context_.interval(view));
+      if (!planted("dirty-push-in-old-interval"))
+        version.interval = std::max(version.interval, context_.interval(view));
       page.rewritten = true;
       ++context_.counters.versions_lent;
     }
@@ -287,7 +303,8 @@ bool Pusher::open() {
     if (!page->copy_set.empty() && !gatekeeper) continue;
     if (page->leaving || (page->activity && page->traffic().pulled)) continue;
     if (!page->activity && !page->ready && !page->shown) {
-      if (local_.may_open(*page)) frames_.allow_writing(*page, gatekeeper);
+      if (local_.may_open(*page) || (planted("opened-amid-cut") && local_.frozen()))
+        frames_.allow_writing(*page, gatekeeper);
     } else if (page->traffic().queue.empty()) {
       page->demand().write = true;
       table_.wake(*page);

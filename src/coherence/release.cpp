@@ -1,5 +1,7 @@
 #include "coherence/release.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -11,9 +13,16 @@ void reopen(Page& page) {
 }  // namespace
 
 bool Release::share(Page& page, bool borrows, bool urgent) {
+  if (planted("lent-before-restore") && context_.attempt > context_.era.ended && page.dirty != 0) {
+    if (!protect(page)) return false;
+    make_debt(page);
+    page.unsaved = false;
+    return true;
+  }
   if (!borrows || !may_lend(page)) return page.saved() || save_changes(page, true, urgent);
   if (page.dirty == 0) return true;
-  if (!frames_.has_memory_for_debt()) return save_changes(page, true, urgent);
+  if (!planted("debts-beyond-the-limit") && !frames_.has_memory_for_debt())
+    return save_changes(page, true, urgent);
   if (!protect(page)) return false;
   make_debt(page);
   context_.counters.versions_lent += page.unsaved ? 1 : 0;
@@ -25,7 +34,7 @@ bool Release::sample(Page& page) { return page.dirty != 0 && may_lend(page) ? sn
 // If it is another node's debt, that node has no reason to pay. The same bytes are saved under the same name.
 void Release::save_version(Page& page, std::function<void()> done) {
   context_.expect_input(saver_.usual_wait());
-  if (debts_.pay_now(page, done)) return;
+  if (debts_.pay_now(page, done) || planted("firm-read-left-to-author")) return;
   const auto saved = [this, id = page.id, version = page.version, done = std::move(done)] {
     debts_.on_paid(id, version);
     done();
@@ -51,6 +60,7 @@ void Release::make_debt(Page& page) {
   const Fingerprint fingerprint = frames_.fingerprint(frames_.snapshot(page));
   if (fingerprint == page.fingerprint) return found_unchanged(page);
   Version version = saver_.next_version(page.id, page.version);
+  if (planted("lent-under-the-same-serial") && page.unsaved) version.serial = page.version.serial;
   adopt(page, version, fingerprint);
   page.unsaved = true;
   debts_.incur(page);
@@ -59,7 +69,7 @@ void Release::make_debt(Page& page) {
 
 bool Release::pack(Page& page, Packer& packer) {
   const Version version = saver_.next_version(page.id, page.version);
-  if (!page.receipts.empty() || debts_.replaces(page.id, version)) {
+  if ((!planted("extent-drops-receipts") && !page.receipts.empty()) || debts_.replaces(page.id, version)) {
     make_debt(page);
     return false;
   }
@@ -71,7 +81,7 @@ bool Release::pack(Page& page, Packer& packer) {
   }
   adopt(page, version, found);
   packer.add({page.id, version, page.epoch}, &bytes);
-  page.unsaved = true;
+  page.unsaved = !planted("extent-counts-as-saved");
   frames_.clean(page);
   return true;
 }
@@ -171,7 +181,7 @@ bool Release::worth_reopening(const Page& page) const {
 
 void Release::found_unchanged(Page& page) {
   page.rewritten = false;
-  ++page.reverted;
+  if (!planted("reverted-store-uncounted")) ++page.reverted;
   frames_.clean(page);
 }
 

@@ -1,5 +1,7 @@
 #include "coherence/reloader.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -37,7 +39,9 @@ bool Reloader::full() const {
 
 void Reloader::begin_attempt() {
   if (attempt_.number == context_.attempt) return;
-  attempt_ = {.number = context_.attempt, .newcomer = attempt_.number == 0 && context_.attempt > 1};
+  attempt_ = {
+      .number = context_.attempt,
+      .newcomer = attempt_.number == 0 && !planted("newcomer-waits-for-its-faults") && context_.attempt > 1};
 }
 
 void Reloader::note_store(const Page& page) {
@@ -110,7 +114,8 @@ bool Reloader::is_anothers(PageId id, Peer asker) {
   const Page* page = table_.find(id);
   if (page == nullptr) {
     const auto& readers = table_.shard(context_.layout.shard_of(id)).reclaimed;
-    return std::ranges::any_of(readers, [&](const auto& reader) { return covers(reader.second.pages, id); });
+    return !planted("adopted-over-its-readers") &&
+           std::ranges::any_of(readers, [&](const auto& reader) { return covers(reader.second.pages, id); });
   }
   if (page->role != Role::owner && page->was_owner) return page->hint != asker;
   if (asker == context_.self) return false;
@@ -144,7 +149,7 @@ void Reloader::on(Peer from, const msg::Adopt& adopt, const Tenancy& /*tenancy*/
   if (links_.superseded(from)) return;
   msg::Regained orphans = find_orphans(from, adopt);
   for (const VersionRun& run : orphans.versions)
-    run.for_each([&](PageId id) { table_.note_first_handoff(id, from); });
+    if (!planted("adopted-twice")) run.for_each([&](PageId id) { table_.note_first_handoff(id, from); });
   links_.send(from, std::move(orphans));
 }
 
@@ -186,7 +191,7 @@ void Reloader::go_on_loading() {
     // Each array's first stores would fault, and have the next array's strips fetched as a guess.
     const std::uint64_t unsaved = context_.counters.dirty_pages + context_.counters.debts + coming_.size();
     if (page.copy_set.empty() && page.traffic().queue.empty() && unsaved <= most_opened(context_.settings))
-      page.demand().write = true;
+      page.demand().write = !planted("reloaded-pages-stay-shut");
     table_.wake(page);
     --left;
   }

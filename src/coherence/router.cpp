@@ -1,5 +1,7 @@
 #include "coherence/router.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -26,7 +28,8 @@ void Router::claim_if_first_owner(Page& page, const Tenancy& tenancy) {
   page.version = *version;
   page.fingerprint = {};
   for (const auto& [peer, reclaimed] : table_.shard_of(page).reclaimed) {
-    if (covers(reclaimed.pages, page.id)) page.copy_set.push_back(reclaimed.reader);
+    if (!planted("first-owner-forgets-reclaimed-copies") && covers(reclaimed.pages, page.id))
+      page.copy_set.push_back(reclaimed.reader);
   }
   if (version->serial == 0) frames_.fill(page, nullptr);
 }
@@ -128,7 +131,8 @@ bool Router::send_into_line(const Page& page, msg::Request& request) {
 // Each wait leads to an earlier turn, so there is no cycle, and the earliest request is bound for the queue.
 bool Router::may_wait_here(Page& page, const msg::Request& request) {
   const Traffic& traffic = page.traffic();
-  return request.in_line && traffic.owning != 0 && !traffic.guessing && page.last_turn < request.last_seen;
+  return request.in_line && (planted("waits-behind-a-writer-that-left") || traffic.owning != 0) &&
+         !traffic.guessing && (planted("line-without-order") || page.last_turn < request.last_seen);
 }
 
 bool Router::waited_at_tail(const msg::Request& request, std::uint64_t epoch) {

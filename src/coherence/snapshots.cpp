@@ -1,5 +1,7 @@
 #include "coherence/snapshots.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -17,7 +19,8 @@ bool Snapshots::wanted() const { return context_.settings.tuning.reclaim && cont
 bool Snapshots::has_room(std::size_t bytes) const {
   const std::size_t pages = in_pages(bytes_ + bytes);
   return pages + pages / 4 + debts_.lone_memory() <= context_.settings.dirty_limit &&
-         pages + context_.counters.resident_pages <= context_.settings.resident_limit;
+         (planted("snapshots-beyond-the-limit") ||
+          pages + context_.counters.resident_pages <= context_.settings.resident_limit);
 }
 
 std::span<const Extent> Snapshots::extents_near(const Pages& pages, PageId page) const {
@@ -82,7 +85,8 @@ std::optional<SharedBytes> Snapshots::find(PageId page, Version version) const {
   for (const auto& [key, pages] : kept_in(context_.layout.shard_of(page))) {
     for (const Extent& extent : extents_near(pages, page)) {
       extent.for_each([&](const ExtentPage& kept, auto bytes, auto /*receipts*/) {
-        if (kept.page == page && kept.version == version) found = unpack(kept.packing, bytes);
+        if (kept.page == page && (planted("any-snapshot-is-regained") || kept.version == version))
+          found = unpack(kept.packing, bytes);
       });
     }
   }

@@ -1,5 +1,7 @@
 #include "coherence/sweep.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -11,6 +13,12 @@ constexpr std::size_t run_pages = 128;
 void Sweep::begin(Pays pays) {
   early_saves_.note_cut(pays == Pays::all);
   cutting_ = true;
+  if (planted("early-save-is-final")) {
+    for (const PageId id : to_reopen_) {
+      Page* page = table_.find(id);
+      if (page != nullptr && page->access == Access::write) page->fingerprint = frames_.glance(*page);
+    }
+  }
   line_up_dirty_pages(pays);
 }
 
@@ -75,7 +83,10 @@ void Sweep::take_run() {
     if (!cutting_ && page->pushed) continue;
     run.push_back(page);
     if (page->access != Access::write) continue;
-    frames_.protect_in_passing(*page);
+    if (planted("early-save-leaves-page-open") && !cutting_)
+      page->access = Access::read;
+    else
+      frames_.protect_in_passing(*page);
     to_reopen_.push_back(page->id);
   }
   frames_.apply();
@@ -85,7 +96,8 @@ void Sweep::take_run() {
 
 void Sweep::take(Page& page) {
   const auto home = [&](PageId id) {
-    return std::pair{context_.layout.shard_of(id), raw(id) / context_.settings.extent_pages};
+    return std::pair{planted("extent-across-shards") ? ShardId{} : context_.layout.shard_of(id),
+                     raw(id) / context_.settings.extent_pages};
   };
   if (!packer_.pages().empty() && home(packer_.pages()[0].page) != home(page.id)) close_extent();
   if (const std::uint64_t place = page.dirty; release_.pack(page, packer_)) {
@@ -100,6 +112,8 @@ void Sweep::close_extent() {
   if (packer_.pages().empty()) return;
   Extent extent = packer_.take();
   if (!cutting_) context_.counters.early_saves += extent.pages.size();
+  if (planted("early-save-joins-last-checkpoint") && !cutting_)
+    for (ExtentPage& page : extent.pages) page.version.interval = context_.era.checkpoint;
   snapshots_.keep(extent);
   debts_.incur(std::move(extent), std::exchange(place_, UINT64_MAX), pays_now());
 }

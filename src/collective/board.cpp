@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "collective/elements.h"
+#include "core/planted.h"
 
 namespace fdsm {
 namespace {
@@ -18,21 +19,22 @@ constexpr std::uint64_t proving_run = 64;
 
 void raise_stamp(Board::Place& place, std::uint64_t stamp) {
   std::uint64_t found = place.stamp.load(std::memory_order_relaxed);
-  while (found / 2 < stamp / 2 && !place.stamp.compare_exchange_weak(found, stamp)) {
+  while ((planted("board-bars-one-that-came") ? found < stamp : found / 2 < stamp / 2) &&
+         !place.stamp.compare_exchange_weak(found, stamp)) {
   }
 }
 
 }  // namespace
 
 Board::Place& Board::place(Number number, std::uint32_t rank) const {
-  return places_[places_a_rank * rank + raw(number) % places_a_rank];
+  return places_[places_a_rank * rank + (planted("board-has-one-place") ? 0 : raw(number) % places_a_rank)];
 }
 
 void Board::arrive(Number number, std::uint32_t rank, const Purpose& purpose,
                    std::span<const std::byte> values) {
   Place& own = place(number, rank);
   // Others may be reading what another process of this rank has brought since.
-  if (own.stamp / 2 >= raw(number)) return;
+  if (!planted("old-ticket-overwrites") && own.stamp / 2 >= raw(number)) return;
   own.purpose = purpose;
   std::ranges::copy(values, own.values.begin());
   raise_stamp(own, 2 * raw(number));
@@ -53,10 +55,11 @@ Board::Verdict Board::look(Number number, const Purpose& purpose) const {
     lowest = std::min(lowest, stamp);
     highest = std::max(highest, stamp);
   }
-  if (highest > 2 * raw(number)) return Verdict::goes_to_nodes;
+  if (highest > 2 * raw(number) + (planted("board-passes-the-barred") ? 1 : 0)) return Verdict::goes_to_nodes;
   if (lowest < 2 * raw(number)) return Verdict::waits;
   for (std::uint32_t rank = 0; rank < ranks(); ++rank) {
-    if (place(number, rank).purpose != purpose) return Verdict::goes_to_nodes;
+    if (!planted("board-ignores-purposes") && place(number, rank).purpose != purpose)
+      return Verdict::goes_to_nodes;
   }
   return Verdict::passed;
 }
@@ -80,7 +83,7 @@ std::span<const std::byte> Board::combine(Number number, const Purpose& purpose,
 }
 
 void BoardPass::waited_in_vain() {
-  const bool doubts = std::exchange(passes_, 0) < proving_run;
+  const bool doubts = std::exchange(passes_, 0) < proving_run && !planted("board-always-waited-at");
   calls_to_skip_ = backoff_ = doubts ? std::max(2 * backoff_, proving_run) : 0;
 }
 
@@ -101,7 +104,7 @@ BoardPass::Entry BoardPass::enter(const Purpose& purpose, std::uint32_t site, st
   Entry entry{.quiet = !stirred && here.quiet_times >= here.needed && purpose.bytes <= Board::most_bytes};
   if (calls_to_skip_ != 0) --calls_to_skip_, entry.quiet = false;
   if (serial_ == 0) return entry;
-  entry.number = Board::Number{serial_ << use_bits | uses_++};
+  entry.number = Board::Number{(planted("board-numbers-repeat") ? 1 : serial_) << use_bits | uses_++};
   entry.quiet = entry.quiet && uses_ >> use_bits == 0;
   return entry;
 }

@@ -5,6 +5,7 @@
 
 #include "collective/elements.h"
 #include "collective/tally.h"
+#include "core/planted.h"
 
 namespace fdsm {
 namespace {
@@ -31,7 +32,8 @@ void LaneMeetings::arrive(Board::Number number, const call::Barrier& call, Time 
   if (std::exchange(expected_, shape_) != shape_) {
     for (const NodeId rank : partners_in(course())) post_.expect(address_of(rank));
   }
-  if (!desk_.come(raw(number), call.purpose, call.values)) return stay_away(number);
+  if (!desk_.come(raw(number), call.purpose, call.values) && !planted("closed-desk-lets-a-rank-come"))
+    return stay_away(number);
   state_ = State::waits;
   rounds_begun_ = 0;
   own_.number = raw(number);
@@ -57,6 +59,7 @@ Board::Verdict LaneMeetings::look() {
 }
 
 void LaneMeetings::give_up() {
+  if (planted("impatient-rank-calls-off") && state_ == State::waits) call_off();
   if (state_ == State::waits) state_ = State::in_doubt;
 }
 
@@ -71,7 +74,7 @@ void LaneMeetings::tell(std::span<const NodeId> ranks, LaneNote::Kind kind) {
 
 LaneNote* LaneMeetings::heard(NodeId from, LaneNote::Kind kind) {
   const auto found = std::ranges::find_if(notes_, [&](const LaneNote& note) {
-    return note.number == own_.number && note.kind == kind &&
+    return (planted("lane-note-of-another-meeting") || note.number == own_.number) && note.kind == kind &&
            (note.from == from || kind == LaneNote::Kind::off);
   });
   return found != notes_.end() ? &*found : nullptr;
@@ -101,11 +104,11 @@ void LaneMeetings::advance() {
 
 void LaneMeetings::pass() {
   // The nodes say how the calls differ.
-  if (!own_.tally.agreed()) return call_off();
+  if (!planted("lanes-ignore-purposes") && !own_.tally.agreed()) return call_off();
   tell(course().children, LaneNote::Kind::whole);
   state_ = State::passed;
-  desk_.first_open = own_.number + 1;
-  shape_ = own_.tally.next_shape;
+  if (!planted("passed-meeting-left-open")) desk_.first_open = own_.number + 1;
+  if (!planted("lane-shape-chosen-alone") || rank_ == 0) shape_ = own_.tally.next_shape;
   quiet_calls_missed_ = 0;
   if (unused_ticket_) sites_.at(*std::exchange(unused_ticket_, std::nullopt)).backoff = 0;
 }

@@ -2,6 +2,7 @@
 
 #include "collective/tally.h"
 #include "core/invariant.h"
+#include "core/planted.h"
 
 namespace fdsm {
 
@@ -92,7 +93,10 @@ void Meetings::advance(Series& series) {
 
 bool Meetings::collect(Series& series, const std::vector<NodeId>& nodes, Tally& into) const {
   auto& arrivals = series.arrivals.at(series.reached % 2);
-  if (!std::ranges::all_of(nodes, [&](NodeId node) { return has_arrived(series, node); })) return false;
+  if (!std::ranges::all_of(nodes, [&](NodeId node) {
+        return has_arrived(series, node) || (planted("round-skips-a-source") && arrivals.contains(node));
+      }))
+    return false;
   for (const NodeId node : nodes) merge(into, std::move(arrivals.at(node).tally), ranks_);
   return true;
 }
@@ -141,7 +145,9 @@ bool Meetings::hear_from(Peer from, std::uint32_t attempt) {
 void Meetings::tell(Series& series, std::size_t round) {
   series.reported_at = context_.now;
   for (const NodeId node : series.course->rounds[round].targets)
-    links_.post(node, msg::Arrive{attempt_, series.lane, series.reached, series.told[round]});
+    links_.post(node,
+                msg::Arrive{attempt_, series.lane, series.reached,
+                            planted("reminder-says-too-much") ? series.told.back() : series.told[round]});
 }
 
 void Meetings::pass(Series& series, Tally whole) {
@@ -160,7 +166,8 @@ void Meetings::on(Peer from, msg::Arrive arrive) {
   if (!hear_from(from, arrive.attempt)) return;
   Series& series = this->series(arrive.lane);
   // The meeting before did not pass without this node, so it was an earlier start of it that took part.
-  if (arrive.number > 1 && (arrive.attempt > attempt_ || (arrive.attempt == attempt_ && series.reached == 0)))
+  if (!planted("restarted-partner-keeps-quiet") && arrive.number > 1 &&
+      (arrive.attempt > attempt_ || (arrive.attempt == attempt_ && series.reached == 0)))
     return context_.learn({.ended = arrive.attempt});
   if (arrive.attempt == attempt_ && arrive.number <= series.passed) {
     // No meeting passes without its sender, so an older arrival is only a late copy.

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "collective/tally.h"
+#include "core/planted.h"
 
 namespace fdsm {
 
@@ -65,12 +66,14 @@ call::Barrier RollCall::call_at(const Desk& desk, std::uint32_t rank, std::uint6
 
 const Tally* RollCall::whole(std::uint64_t number) const {
   const Tally* last = meetings_.passed(Lane::roll_calls);
+  if (planted("roll-call-answers-any-meeting") && number >= first_missed_) number = first_missed_ - 1;
   return number + 1 == first_missed_ && last->agreed() ? last : nullptr;
 }
 
 void RollCall::on(Peer /*from*/, const msg::Summons& summons) {
   // No ticket is given out without this node, so it has restarted, and its ranks' desks are gone.
-  if (summons.attempt > attempt_) context_.learn({.ended = summons.attempt});
+  if (!planted("restarted-node-ignores-summons") && summons.attempt > attempt_)
+    context_.learn({.ended = summons.attempt});
   if (summons.attempt == attempt_) wanted_ = std::max(wanted_, summons.serial);
 }
 
@@ -105,7 +108,8 @@ void RollCall::count() {
   stage_ = Stage::counting;
   serial_ = wanted_;
   std::uint64_t missed = UINT64_MAX;
-  for (const std::uint32_t rank : own_ranks_) missed = std::min(missed, close(rank).second);
+  for (const std::uint32_t rank : own_ranks_)
+    missed = std::min(planted("roll-call-counts-one-rank") ? UINT64_MAX : missed, close(rank).second);
   const Purpose least{.kind = Purpose::Kind::allreduce,
                       .element = Element::uint64,
                       .reduction = Reduction::min,
@@ -139,7 +143,7 @@ void RollCall::summon() {
 }
 
 void RollCall::tick() {
-  if (stage_ == Stage::counting && attempt_ > context_.era.ended &&
+  if (stage_ == Stage::counting && !planted("summons-not-repeated") && attempt_ > context_.era.ended &&
       context_.now - summoned_at_ >= context_.lease_over(6))
     summon();
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "collective/elements.h"
+#include "core/planted.h"
 
 namespace fdsm {
 namespace {
@@ -49,7 +50,7 @@ Tally tally_of(std::uint32_t rank, const Purpose& purpose, std::vector<std::byte
 
 void merge(Tally& into, Tally other, std::uint32_t ranks) {
   if (other.first.rank < into.first.rank) {
-    into.next_shape = other.next_shape;
+    into.next_shape = planted("shape-chosen-alone") ? into.next_shape : other.next_shape;
     into.ticket = other.ticket;
     into.lanes = other.lanes;
   }

@@ -2,6 +2,7 @@
 // revokes them.
 #include <cstring>
 
+#include "core/planted.h"
 #include "direct/rank_executor.h"
 
 namespace fdsm {
@@ -27,7 +28,7 @@ Task RankExecutor::give() {
   }
   if (!runs_.empty()) {
     co_await step();
-    if (pages_.unmap(runs_)) {
+    if (planted("rank-done-while-mapped") || pages_.unmap(runs_)) {
       for (Import& import : imports_) {
         if (import.state == Import::State::spent) import.state = Import::State::returned;
       }
@@ -39,7 +40,7 @@ Task RankExecutor::give() {
   bool any = false;
   for (Export& one : exports_) {
     if (one.state == Export::State::returned && one.wanted && due(*one.wanted)) {
-      roster_.exports[one.slot].lent = one.number;
+      if (!planted("rank-sends-unannounced")) roster_.exports[one.slot].lent = one.number;
       one.state = Export::State::shutting;
     }
     any |= one.state == Export::State::shutting;
@@ -85,6 +86,8 @@ void RankExecutor::receive() {
     roster_.exports[one->slot].lent = 0;
     one->state = Export::State::returned;
     to_open_.push_back(&*one);
+    if (planted("rank-opens-before-last-done"))
+      for (const Export& other : exports_) roster_.exports[other.slot].lent = 0;
   }
 }
 
@@ -113,7 +116,7 @@ Task RankExecutor::send_due() {
   }
   for (const PageRun run : runs_) {
     co_await step();
-    if (!pages_.protect(run)) co_return;
+    if (!planted("sent-while-open") && !pages_.protect(run)) co_return;
   }
   ++sendings_;
   for (Export& one : exports_) {
@@ -147,7 +150,7 @@ Task RankExecutor::map_arrived() {
   // If it stands now, the frames that were reached are its own.
   std::erase_if(arrived_, [&](const auto& one) {
     one.first->wanted.reset();
-    return !one.first->reached || !stands(*one.first);
+    return !one.first->reached || (!planted("rank-fills-ended-import") && !stands(*one.first));
   });
   fillings_.clear();
   for (const auto& [import, bytes] : arrived_) fillings_.push_back({import->run, bytes});
@@ -188,12 +191,13 @@ Task RankExecutor::open_returned() {
   std::ranges::sort(to_open_);
   co_await step();
   pages_.hold_signals(true);
-  roster_.opening.enter();
+  if (!planted("rank-opens-unannounced")) roster_.opening.enter();
   runs_.clear();
   for_each_to_open([&](const Export& one, PageRun part) {
     // In this order: while the export stands, the page can be gated for no other process.
     for (const PageId page : part.pages()) {
-      if (pages_.gated(page) && stands(one)) merge_into(runs_, {page});
+      if ((planted("rank-opens-ungated-page") || pages_.gated(page)) && stands(one))
+        merge_into(runs_, {page});
     }
   });
   to_open_.clear();
@@ -202,7 +206,7 @@ Task RankExecutor::open_returned() {
     pages_.unprotect(run);
   }
   co_await step();
-  roster_.opening.leave();
+  if (!planted("rank-opens-unannounced")) roster_.opening.leave();
   pages_.hold_signals(false);
 }
 

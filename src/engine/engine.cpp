@@ -6,6 +6,7 @@
 #include "calls/processes.h"
 #include "core/messages/runs.h"
 #include "core/overloaded.h"
+#include "core/planted.h"
 #include "keeping/steward.h"
 #include "prefetch/prefetcher.h"
 
@@ -254,7 +255,9 @@ void Engine::connection_lost(NodeId node) {
 }
 
 void Engine::connection_refused(NodeId node) {
-  parts_->inputs.emplace_back([this, node] { parts_->links.connection_refused(node); });
+  parts_->inputs.emplace_back([this, node] {
+    if (!planted("refusal-unheeded")) parts_->links.connection_refused(node);
+  });
 }
 
 bool Engine::take_probe(NodeId node) { return parts_->links.take_probe(node); }

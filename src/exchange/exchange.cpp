@@ -1,5 +1,7 @@
 #include "exchange/exchange.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -275,8 +277,9 @@ void Exchange::wait(ProcessId process, const call::Wait& wait) {
   const bool repeated = std::ranges::any_of(round, [&](const call::Wait& earlier) {
     return earlier.page == wait.page && earlier.offset == wait.offset;
   });
-  const bool same_round =
-      !round.empty() && round.back().value == wait.value && (repeated || round.size() < longest_round);
+  const bool same_round = !round.empty() && round.back().value == wait.value &&
+                          !(planted("repeated-wait-is-a-round") && repeated) &&
+                          (repeated || round.size() < longest_round);
   if (!same_round) {
     foresee_round(member, wait);
     round.clear();
@@ -331,6 +334,7 @@ bool Exchange::holds(ProcessId process) {
   Member& member = found->second;
   context_.saves_gather = false;
   // The process may share this node's core, and would keep it for a whole time slice.
+  if (planted("copy-given-up-amid-steps")) executor_.advance();
   if (executor_.busy()) return true;
   if (member.put_off_at != never) return true;
   if (member.punctual.size() >= most_held_sites) member.punctual.clear();

@@ -1,5 +1,7 @@
 #include "exchange/learner.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -144,7 +146,7 @@ void Learner::declare(const call::Declare& declared) {
 }
 
 void Learner::open(Mailbox& box, std::uint64_t value, std::uint32_t site) {
-  if (box.value == value) return;
+  if (!planted("repeated-wait-is-a-round") && box.value == value) return;
   close(box);
   const std::uint64_t stride = box.value != 0 && value > box.value ? value - box.value : 0;
   box.stride = box.stride != 0 ? std::min(box.stride, stride) : stride;
@@ -359,7 +361,7 @@ bool Learner::invalidated(PageId page, NodeId writer, std::uint64_t beat) {
   if (life == 0 && copy.state == faulted) {
     copy.life = 0;
     // Its cues would go on fetching it, so no invalidation would tell its life again, which an import needs.
-    timetable_.forget(page);
+    if (!planted("cues-outlive-the-life")) timetable_.forget(page);
   }
   // A strip would otherwise be fetched on demand once more, which takes seconds between machines.
   if (!first || left_to_replay(copy.used_at) || life == 0 || hasty_misses_ >= most_hasty_misses ||

@@ -1,6 +1,8 @@
 // A keeper during a reset: recall, seal, mend, accept, open.
 #include "keeping/keeper.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr std::size_t most_starts = 16;
 
 bool knows_start(const KeptShard& kept) {
   const Generation start = kept.recalled_from.unanimous;
+  if (planted("any-seal-knows-a-start")) return kept.sealed >= start;
   return kept.shelf.recorded().unanimous == start || std::ranges::count(kept.starts, start) != 0;
 }
 
@@ -18,6 +21,7 @@ bool knows_start(const KeptShard& kept) {
 // set.
 Generation admitted_for_recall(const KeptShard& kept) {
   const View& base = kept.recalled_from;
+  if (planted("leaver-counts-for-both-sets")) return kept.admitted;
   return base.generation < kept.vouched_in && base.seats != kept.vouched_for ? Generation{} : kept.admitted;
 }
 
@@ -60,13 +64,16 @@ void Keeper::on(Peer from, const msg::Recall& recall) {
   if (!keeping_) return;
   directory_.learn(recall.shard, recall.view);
   KeptShard& kept = shard(recall.shard);
-  const bool repeated = recall.generation == kept.promised && from == kept.steward;
+  const bool repeated =
+      recall.generation == kept.promised && (planted("generation-used-twice") || from == kept.steward);
   // The shard would stand still for as long as each phase took to cross its link. But a node
   // heeds itself: the others may be following it, and it cannot take over from itself.
-  if (!repeated && from.node != context_.self.node && does_without(recall.shard, from.node)) return;
+  if (!repeated && (planted("suspect-ignores-itself") || from.node != context_.self.node) &&
+      does_without(recall.shard, from.node) && !planted("suspect-steward"))
+    return;
   // A steward that has missed a view could bring back keepers that were replaced.
   const bool behind = directory_.view(recall.shard).generation > recall.view.generation;
-  if (!repeated && (behind || recall.generation <= kept.promised)) {
+  if (!repeated && (behind || (!planted("promise-not-kept") && recall.generation <= kept.promised))) {
     return answer_recall(recall.shard, kept, from.node, recall.generation, true);
   }
   // A steward that hears no answer gets no further, however often it repeats itself.
@@ -108,14 +115,16 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
   const auto too_slow = [&](NodeId node) {
     // It has nothing to save, and the whole job would wait for as long as any of its heartbeats got through.
     if (links_.suspect(node)) return now - kept.promised_at > context_.timing.tick + context_.grace;
-    const Duration limit = lease + links_.patience(node, kept.promised_at);
+    const Duration limit =
+        lease + (planted("recall-convicts") ? Duration{} : links_.patience(node, kept.promised_at));
     return idle > limit || now - kept.promised_at > std::max(limit, recall_cap * lease);
   };
   bool drained = counts(id) || outlived_predecessors();
-  if (!subscribers_.recall(id, too_slow)) drained = false;
+  if (!subscribers_.recall(id, too_slow) && !planted("subscribers-not-awaited")) drained = false;
   bool expects_more = false;
   for (auto& [tenant, registration] : kept.tenants) {
     if (over(tenant, registration)) continue;
+    if (planted("renewed-past-a-recall") && !remind) continue;
     drained = false;
     expects_more = expects_more || !links_.fading(tenant);
     if (remind)
@@ -176,7 +185,9 @@ void Keeper::answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generat
                        .knows_seats = kept.shelf.recorded().seats == kept.recalled_from.seats &&
                                       kept.seats_ticket <= committed_};
   // A writer that has lapsed in a young generation may still hold locks under its lease on the one before.
-  if (context_.now > kept.served_since + context_.lease_with_drift()) answer.served = kept.served.generation;
+  if (planted("lock-freed-under-an-earlier-lease") ||
+      context_.now > kept.served_since + context_.lease_with_drift())
+    answer.served = kept.served.generation;
   for (const auto& [tenant, registration] : kept.tenants) {
     if (registration.state == Registration::State::released) {
       answer.released.push_back({tenant, registration.number});
@@ -189,8 +200,11 @@ void Keeper::answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generat
 
 void Keeper::on(Peer from, const msg::Seal& seal) {
   KeptShard* kept = find(seal.shard);
-  if (!keeping_ || kept == nullptr || seal.keeper != context_.self.incarnation ||
-      seal.generation != kept->promised) {
+  if (planted("seal-from-later-incarnation") && kept != nullptr)
+    kept->promised = std::max(kept->promised, seal.generation);
+  if (!keeping_ || kept == nullptr ||
+      (!planted("seal-from-later-incarnation") && seal.keeper != context_.self.incarnation) ||
+      (!planted("promise-not-kept") && seal.generation != kept->promised)) {
     return;
   }
   kept->recall_heard_at = context_.now;
@@ -214,6 +228,7 @@ void Keeper::take_seat(ShardId id, KeptShard& kept) {
     kept.seated_by = kept.promised;
     kept.seats_before = kept.recalled_from.seats;
   }
+  if (planted("old-loss-counted")) return;
   if (intact(kept)) return;
   // If it crashed before the record came, a disk that was lost long ago would seem to have been this shard's.
   Record mark;
@@ -224,7 +239,8 @@ void Keeper::take_seat(ShardId id, KeptShard& kept) {
 
 // A record that it has got since, such as a farewell, takes nothing away from that seal.
 bool Keeper::prepared(const KeptShard& kept) {
-  return kept.seated_by != Generation{} && kept.seats_before == kept.recalled_from.seats && knows_start(kept);
+  if (planted("farewell-voids-late-seal") && kept.seated_by <= kept.shelf.recorded().generation) return false;
+  return kept.seated_by > Generation{} && kept.seats_before == kept.recalled_from.seats && knows_start(kept);
 }
 
 bool Keeper::intact(const KeptShard& kept) const {
@@ -247,7 +263,9 @@ void Keeper::on(Peer from, const msg::Mend& mend) {
 void Keeper::on(Peer from, const msg::Accept& accept) {
   const View& view = accept.view;
   KeptShard& kept = shard(accept.shard);
-  if (!keeping_ || view.generation < std::max(kept.promised, kept.served.generation)) return;
+  if (!keeping_ ||
+      (!planted("promise-not-kept") && view.generation < std::max(kept.promised, kept.served.generation)))
+    return;
   kept.recall_heard_at = context_.now;
   if (kept.shelf.recorded().generation < view.generation) {
     kept.promised = kept.sealed = view.generation;
@@ -270,7 +288,8 @@ void Keeper::on(Peer from, const msg::Open& open) {
   KeptShard* kept = find(open.shard);
   const Generation generation = open.view.generation;
   // An incarnation that started after sealing began may have forgotten a save that the seals missed.
-  const bool admitted = std::ranges::count(open.admitted, context_.self.incarnation) != 0;
+  const bool admitted = planted("late-incarnation-admitted") ||
+                        std::ranges::count(open.admitted, context_.self.incarnation) != 0;
   if (kept != nullptr && kept->shelf.recorded().generation == generation &&
       (admitted || std::ranges::count(open.refilling, context_.self.incarnation) != 0)) {
     kept->joined = generation;

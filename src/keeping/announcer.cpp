@@ -1,5 +1,7 @@
 #include "keeping/announcer.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 
 std::size_t Announcer::columns() const {
@@ -28,7 +30,8 @@ std::vector<NodeId> Announcer::heralds() const {
     const std::size_t rows = (context_.hosts.size() - column + width - 1) / width;
     for (std::size_t step = 0; step < rows; ++step) {
       const auto node = static_cast<NodeId>((raw(context_.self.node) / width + step) % rows * width + column);
-      if (context_.host(node).lost || links_.silent(links_.peer(node))) continue;
+      if (context_.host(node).lost || (!planted("dead-herald-is-told") && links_.silent(links_.peer(node))))
+        continue;
       nodes.push_back(node);
       if (!context_.host(node).retired) break;  // One that is may have been turned off.
     }

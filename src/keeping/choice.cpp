@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "core/planted.h"
 #include "keeping/retention.h"
 
 namespace fdsm {
@@ -33,7 +34,8 @@ std::vector<Sighting> gather(std::span<const msg::Sealed* const> reports, Genera
     for (const auto* listed : {&report->confirmed, &report->unconfirmed}) {
       for (const VersionRun& run : *listed) {
         // A keeper that missed the highest record still lists versions which that record made void.
-        const bool candidate = report->recorded.generation == recorded || run.version.generation >= recorded;
+        const bool candidate = planted("void-versions-return") || report->recorded.generation == recorded ||
+                               run.version.generation >= recorded;
         if (!candidate) continue;
         run.for_each([&](PageId page) {
           Sighting& seen = sighting(page, run.version);
@@ -80,9 +82,14 @@ std::vector<Chosen> choose_versions(const Layout& layout, const Era& era,
   for (const auto& [entry, candidate] : gather(reports, highest.generation)) {
     const bool locks = layout.holds_program_locks(entry.page);
     // Formats 1 to 3 gave lock pages no interval. Such a page is kept, since its holders may have been cut.
-    if (!candidate || (rewinding && locks && entry.version.interval >= wanted.checkpoint)) continue;
+    if ((!candidate && !(planted("unwritten-pages-not-restamped") &&
+                         (chosen.empty() || chosen.back().page != entry.page))) ||
+        (rewinding && locks && entry.version.interval >= wanted.checkpoint))
+      continue;
     if (never_saved(entry, memories)) continue;
-    if (rewinding && layout.in_block(entry.page) && entry.version.interval >= wanted.checkpoint) continue;
+    if (rewinding && !planted("restore-keeps-later-version") && layout.in_block(entry.page) &&
+        entry.version.interval >= wanted.checkpoint)
+      continue;
     if (!chosen.empty() && chosen.back().page == entry.page &&
         retention.span_of(entry.version) == retention.span_of(chosen.back().version)) {
       continue;

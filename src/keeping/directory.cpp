@@ -1,6 +1,7 @@
 #include "keeping/directory.h"
 
 #include "core/invariant.h"
+#include "core/planted.h"
 
 namespace fdsm {
 namespace {
@@ -45,7 +46,8 @@ void Directory::follow_hosts() {
 }
 
 bool Directory::has_room(ShardId shard, std::size_t seat, const Host& host) const {
-  return std::cmp_less(crowding_in(seat, host, keepers(shard)).on_machines, seats_a_machine_);
+  return planted("seats-crowd-a-machine") ||
+         std::cmp_less(crowding_in(seat, host, keepers(shard)).on_machines, seats_a_machine_);
 }
 
 std::size_t Directory::most_seats_of(ShardId shard, std::span<const NodeId> nodes) const {

@@ -1,5 +1,6 @@
 #include "keeping/finder.h"
 
+#include "core/planted.h"
 #include "keeping/keeper.h"
 
 namespace fdsm {
@@ -26,7 +27,7 @@ Finder::Finder(Context& context, Links& links, Directory& directory, const Keepe
 }
 
 void Finder::Search::take(const Moves& moves) {
-  opened = std::max(opened, moves.opened);
+  if (!planted("settled-move-holds-up-start")) opened = std::max(opened, moves.opened);
   for (const NodeId node : moves.movers) movers[node] = std::max(movers[node], moves.last);
 }
 
@@ -80,14 +81,17 @@ bool Finder::has_left(ShardId shard, NodeId node) const {
 // Version 0.3.0 gave a machine any number of seats, and stored no openings.
 std::size_t Finder::most_seats_of(ShardId shard, std::span<const NodeId> nodes) const {
   const auto search = searches_.find(shard);
-  const bool bounded = search != searches_.end() && search->second.opened != Generation{};
+  const bool bounded = search != searches_.end() &&
+                       (planted("bound-trusted-in-older-folders") || search->second.opened != Generation{});
   return bounded ? directory_.most_seats_of(shard, nodes) : nodes.size();
 }
 
 bool Finder::canvassed(ShardId shard) const {
   const std::vector<NodeId> silent = unanswered(shard);
-  if (std::ranges::any_of(silent, [&](NodeId node) { return moving(shard, node); })) return false;
-  return most_seats_of(shard, silent) <= spare_keepers;
+  if (!planted("start-passes-over-movers") &&
+      std::ranges::any_of(silent, [&](NodeId node) { return moving(shard, node); }))
+    return false;
+  return most_seats_of(shard, silent) <= (planted("three-silent-hosts-passed-over") ? 3 : spare_keepers);
 }
 
 bool Finder::may_be_lost(ShardId shard) const {
@@ -173,7 +177,8 @@ void Finder::on(Peer from, const msg::Seek& seek) {
     if (raw(shard) >= context_.layout.shards()) continue;
     const View& view = directory_.view(shard);
     // The seats that it asks about may be those of a move that was never chosen.
-    if (seating_of(view) != seating && view.generation > seating &&
+    if ((planted("leaver-hides-later-view") ? seating_of(view) > seating : seating_of(view) != seating) &&
+        view.generation > seating &&
         (seek.shards.size() <= longest_open_question || seat_of(view.seats, context_.self.node) ||
          keeper_.remembers(shard)))
       found.views.push_back({shard, view});

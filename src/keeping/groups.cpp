@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "core/context.h"
+#include "core/planted.h"
 #include "keeping/crowding.h"
 
 namespace fdsm {
@@ -29,7 +30,8 @@ std::vector<Members> deal(std::span<const Host> founders, std::size_t most) {
   for (std::size_t count = most;; --count) {
     std::vector<Members> groups(count);
     for (std::size_t card = 0; card < pack.size(); ++card) groups[card % count].push_back(pack[card]);
-    if (std::ranges::all_of(groups, [&](const Members& group) { return best_of(group) == best; }))
+    if (planted("groups-ignore-domains") ||
+        std::ranges::all_of(groups, [&](const Members& group) { return best_of(group) == best; }))
       return groups;
   }
 }

@@ -2,6 +2,7 @@
 #include "keeping/keeper.h"
 
 #include "core/invariant.h"
+#include "core/planted.h"
 #include "keeping/seating.h"
 
 namespace fdsm {
@@ -125,11 +126,13 @@ bool Keeper::refilling(ShardId shard) const {
 
 bool Keeper::serving(ShardId shard) const {
   const View& view = directory_.view(shard);
-  return counts(shard) && view.opened && shards_.at(shard).promised <= view.generation;
+  return (counts(shard) || (planted("restarted-keeper-renews") && shards_.contains(shard))) && view.opened &&
+         shards_.at(shard).promised <= view.generation;
 }
 
 bool Keeper::outlived_predecessors() const {
-  return first_start_ || context_.now > context_.started + context_.lease_with_drift();
+  return first_start_ || planted("cold-reset-within-a-lease") ||
+         context_.now > context_.started + context_.lease_with_drift();
 }
 
 bool Keeper::correct(NodeId node, ShardId shard, const View& view) {
@@ -143,7 +146,9 @@ void Keeper::on(Peer from, const msg::Register& request) {
   directory_.learn(request.shard, request.view);
   if (links_.superseded(from)) return;  // Its successor would get the answer.
   const View& view = directory_.view(request.shard);
-  if (!serving(request.shard) || (request.bound && request.view.generation != view.generation)) {
+  const bool admits = serving(request.shard) ||
+                      (planted("tenants-admitted-in-recall") && counts(request.shard) && view.opened);
+  if (!admits || (request.bound && request.view.generation != view.generation)) {
     correct(from.node, request.shard, request.view);
     KeptShard* kept = find(request.shard);
     if (kept == nullptr) return;
@@ -171,7 +176,7 @@ void Keeper::on(Peer from, const msg::Register& request) {
 
   if (KeptShard& kept = shard(request.shard); request.writer && from != view.steward) {
     // This keeper may have told a restore that nobody will write.
-    if (!kept.written && context_.behind(view)) {
+    if (!kept.written && context_.behind(view) && !planted("skipped-shard-takes-writer")) {
       kept.reset_demanded = true;
       if (!request.bound) kept.applicants[from] = request;
       return first_writer_(request.shard);
@@ -203,7 +208,8 @@ void Keeper::on(Peer from, const msg::Register& request) {
   const msg::Registered answer{
       request.shard,       view, request.number, accepted, registration.writer, registration.attempt,
       registration.session};
-  if (answer.attempt <= stored_attempt_) return links_.post(from.node, answer);
+  if (planted("attempt-not-stored") || answer.attempt <= stored_attempt_)
+    return links_.post(from.node, answer);
   // Keepers that have restarted cannot know whose stores were lost, and must then end every attempt that may
   // have had any.
   if (answer.attempt > storing_attempt_) store_seal(request.shard, shard(request.shard));
@@ -234,7 +240,8 @@ void Keeper::review_tenants() {
     for (const auto& [tenant, registration] : kept.tenants) {
       if (registration.state == Registration::State::live) registered.insert(tenant.node);
     }
-    if (subscribers_.restarts(id) > context_.hosts.size() + most_dead_tenants && serving(id))
+    if (!planted("past-subscribers-pile-up") &&
+        subscribers_.restarts(id) > context_.hosts.size() + most_dead_tenants && serving(id))
       kept.reset_demanded = true;
   }
   links_.keep_tenants(
@@ -295,6 +302,7 @@ void Keeper::on(Peer from, const msg::Release& release) {
 bool Keeper::over(Peer tenant, Registration& registration) {
   if (registration.state == Registration::State::live &&
       links_.session_end(tenant, registration.session) < context_.now) {
+    if (planted("eviction-not-final")) return true;
     links_.close_session(tenant, registration.session);
     registration.state = Registration::State::run_out;
   }
@@ -324,6 +332,7 @@ void Keeper::on(Peer from, const msg::Evict& evict) {
     // Its registration may be on its way, and must now be refused.
     registration = {.number = evict.tenant.number, .state = Registration::State::run_out};
   }
+  if (planted("eviction-convicts")) links_.close_session(evict.tenant.peer, registration.session);
   if (registration.number > evict.tenant.number || over(evict.tenant.peer, registration)) {
     links_.post(from.node, msg::Evicted{evict.shard, evict.generation, evict.tenant});
   }
@@ -382,7 +391,8 @@ bool Keeper::on(Peer from, const msg::Save& save) {
     return saved.version.generation != saved_in || context_.layout.shard_of(saved.page) != id;
   });
   // An owner waking from a pause does not know that it was replaced.
-  if (mixed || saved_in < kept.sealed || saved_in != kept.served.generation) {
+  if (mixed || (!planted("save-below-seal") && saved_in < kept.sealed) ||
+      saved_in != kept.served.generation) {
     context_.counters.saves_refused += save.extent.pages.size();
     return false;
   }
@@ -438,13 +448,15 @@ void Keeper::on(Peer /*from*/, const msg::SavedElsewhere& saved) {
 
 // The saver may have heard of a new generation before this keeper has.
 void Keeper::take_settled(Peer saver, const Unconfirmed& save) {
-  if (save.number >= links_.settled(saver).saves_in_doubt) confirm(save);
+  if (planted("abandoned-save-confirmed") || save.number >= links_.settled(saver).saves_in_doubt)
+    confirm(save);
 }
 
 void Keeper::confirm(const Unconfirmed& save) {
   KeptShard& kept = shard(context_.layout.shard_of(save.page));
   // Saves of a replaced generation count as settled without having succeeded.
   if (keeping_ && save.version.generation >= std::max(kept.sealed, kept.served.generation)) {
+    if (planted("pin-ignored")) stored_era_.pin = {};
     kept.shelf.confirm(save.page, save.version, stored_era_);
   }
 }
@@ -467,7 +479,7 @@ void Keeper::loaded(std::uint64_t token, std::optional<Body> body) {
   const auto load = loads_.extract(token);
   if (!load) return;
   const auto& [node, fetch] = load.mapped();
-  note_load({fetch.page, fetch.version}, body.has_value());
+  if (!planted("unreadable-version-claimed")) note_load({fetch.page, fetch.version}, body.has_value());
   const auto kind = body ? msg::Fetched::Kind::found : msg::Fetched::Kind::absent;
   links_.post(node,
               msg::Fetched{fetch.page, fetch.version, fetch.to_mend, kind, std::move(body).value_or(Body{})});

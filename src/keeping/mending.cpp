@@ -3,6 +3,7 @@
 #include <bit>
 #include <set>
 
+#include "core/planted.h"
 #include "keeping/directory.h"
 
 namespace fdsm {
@@ -87,7 +88,7 @@ void Mending::fetch(const PageVersion& subject, Active& active) {
   // A keeper that was replaced while it was away keeps its pages until they have been copied.
   if (active.holders == 0 && active.late) {
     if (former_keeper_) links_.post(*former_keeper_, msg::Fetch{subject.page, subject.version, true});
-    if (!std::exchange(asked_all_, true)) {
+    if (!planted("former-keeper-sought-at-random") && !std::exchange(asked_all_, true)) {
       for (std::size_t index = 0; index < context_.hosts.size(); ++index) {
         const auto node = static_cast<NodeId>(index);
         if (!context_.host(node).lost && !seat_of(seats_, node))

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "core/invariant.h"
+#include "core/planted.h"
 
 namespace fdsm {
 
@@ -20,7 +21,7 @@ Reset::Reset(Context& context, Links& links, Directory& directory, Finder& finde
       view_{.generation = generation,
             .steward = context.self,
             .seats = base_.seats,
-            .writer = base_.writer,
+            .writer = planted("writer-forgotten") ? no_writer : base_.writer,
             .unaware = base_.unaware},
       replacement_(replacement),
       gathers_(gathers),
@@ -120,7 +121,7 @@ void Reset::on(Peer from, const msg::Recalled& recalled) {
                       recalled.admitted >= base_.seats[seat].since;
   // One that counts has forgotten nothing, so it may join late, and the reset need not wait for a slow disk.
   const bool late = phase_ != Phase::recalling;
-  if (overtaken || (late && (member->answered() || !counts))) return;
+  if (overtaken || (late && (planted("late-keeper-left-out") || member->answered() || !counts))) return;
   member->peer = from;
   member->recalled = recalled;
   // Its disk was blank when it was offered a later seat, so it has lost all that it kept in this one.
@@ -131,12 +132,16 @@ void Reset::on(Peer from, const msg::Recalled& recalled) {
     if (phase_ == Phase::sealing) links_.post(from.node, seal_for(*member));
     return;
   }
+  if (planted("restarted-keeper-counts") && seat < keeper_count && base_.generation != Generation{})
+    member->counts = true;
   if (recalled.wanted.number > wanted_.number) wanted_ = recalled.wanted;
 }
 
 void Reset::on(Peer from, msg::Sealed sealed) {
   Member* member = outgoing_ == from.node ? &left_ : this->member(from.node);
-  if (member == nullptr || member->peer != from || sealed.generation != view_.generation) return;
+  if (member == nullptr || (!planted("seal-from-later-incarnation") && member->peer != from) ||
+      sealed.generation != view_.generation)
+    return;
   if (phase_ == Phase::sealing || member == &left_) member->sealed = std::move(sealed);
 }
 
@@ -145,7 +150,8 @@ void Reset::on(Peer from, const msg::Accepted& accepted) {
   if (outgoing_ == from.node) outgoing_.reset();
   Member* member = this->member(from.node);
   if (member == nullptr) return;
-  member->accepted = member->accepted || member->peer == from || phase_ == Phase::open;
+  member->accepted = planted("seal-from-later-incarnation") || member->accepted || member->peer == from ||
+                     phase_ == Phase::open;
   if (accepted.counts) member->serves = from.incarnation;
   if (accepted.counts && !accepted.syncs_opening) member->caught_up = from.incarnation;
 }
@@ -155,11 +161,13 @@ bool Reset::enough(Done done) const {
   const auto seated = std::span(members_).first(keeper_count);
   if (!cold_) {
     const auto votes = std::ranges::count_if(seated, [&](const Member& m) { return m.counts && done(m); });
-    return static_cast<std::size_t>(votes) >= quorum;
+    return static_cast<std::size_t>(votes) >= (planted("reset-by-two") ? 2 : quorum);
   }
   // Any two disks may have gone back in time, so only all five together are sure to know every save.
+  if (planted("cold-reset-by-four") && std::ranges::count_if(seated, done) >= 4) return true;
   const auto intact =
       std::ranges::count_if(seated, [&](const Member& m) { return m.recalled.intact && done(m); });
+  if (planted("cold-reset-by-four-disks") && intact >= 4) return true;
   return static_cast<std::size_t>(intact) >= quorum && std::ranges::all_of(seated, [&](const Member& m) {
            return done(m) || context_.host(m.peer.node).lost;
          });
@@ -196,7 +204,8 @@ std::optional<std::size_t> Reset::newcomer() const {
   }
   // With all five at hand, a cold start can find what such a quorum has missed. But it ends the job's
   // attempt.
-  const bool spares_cold_start = all_answered && setbacks_.incomplete != base_.seats;
+  const bool spares_cold_start =
+      all_answered && (planted("newcomer-tried-for-ever") || setbacks_.incomplete != base_.seats);
   return counting == quorum - 1 && (awaits_the_absent || spares_cold_start) ? found : std::nullopt;
 }
 
@@ -213,7 +222,7 @@ bool Reset::still_its_keepers() {
            finder_.has_answered(shard_, member.peer.node);
   };
   const auto seated = std::span(members_).first(keeper_count);
-  if (std::ranges::all_of(seated, is_new) ||
+  if (planted("former-keepers-ask-nobody") || std::ranges::all_of(seated, is_new) ||
       (finder_.canvass(shard_) && std::ranges::all_of(seated, has_told)))
     return true;
   obstacle_ = {shard_, finder_.unanswered(shard_)};
@@ -275,7 +284,8 @@ void Reset::try_sealing() {
   const auto usable = [&](const Member& member) {
     return member.counts && (drained(member) || links_.can_keep(member.peer.node));
   };
-  if (const auto seat = newcomer(); seat && members_[*seat].peer == vouched_)
+  if (const auto seat = newcomer();
+      seat && (planted("newcomer-counts-alone") || members_[*seat].peer == vouched_))
     members_[*seat].counts = joint_ = true;
   cold_ = static_cast<std::size_t>(std::ranges::count_if(members_, usable)) < quorum;
   if (cold_) look_for_lost_disks();
@@ -308,6 +318,7 @@ void Reset::try_sealing() {
 
 // A rank's unsaved stores are gone. A neighbour that is past a barrier would load bytes from before it.
 void Reset::end_lost_attempts() {
+  if (planted("attempt-outlives-lost-rank")) return;
   Era era;
   for (const Member& member : members_) {
     for (const msg::Recalled::Loss& loss : member.recalled.lost) {
@@ -316,7 +327,7 @@ void Reset::end_lost_attempts() {
           return tenant.peer == loss.tenant.peer && tenant.number >= loss.tenant.number;
         });
       });
-      if (released) continue;
+      if (released && !planted("lock-freed-on-a-minority-lapse")) continue;
       era.ended = std::max(era.ended, loss.attempt);
       if (!cold_ && member.recalled.served == base_.generation)
         lapsed_.push_back(loss.tenant.peer.incarnation);
@@ -328,7 +339,8 @@ void Reset::end_lost_attempts() {
 // Too few keepers remember who was writing, but three have stored its attempt, and their reports bring it.
 void Reset::end_forgotten_attempts() {
   Era era;
-  if (cold_ && base_.generation != Generation{}) era.ended = std::max(era.ended, context_.era.started);
+  if (!planted("cold-reset-ends-nothing") && cold_ && base_.generation != Generation{})
+    era.ended = std::max(era.ended, context_.era.started);
   context_.learn(era);
 }
 
@@ -379,9 +391,14 @@ bool Reset::return_to_recorded_seats() {
 // A start that passes over two hosts must hear of this move from a third. Without its seal, a blank newcomer
 // would also pass for a lost disk.
 bool Reset::lacks_seal_of(const Member& member) const {
-  if (!outgoing_ || member.sealed || context_.host(member.peer.node).lost) return false;
-  if (member.peer.node == replacement_->by) return !member.recalled.prepared;
-  return seat_of(base_.seats, member.peer.node) == base_.unaware && !member.recalled.knows_seats;
+  if (!outgoing_ || member.sealed ||
+      (planted("newcomer-seated-unsealed") && member.peer.node == replacement_->by) ||
+      context_.host(member.peer.node).lost)
+    return false;
+  if (member.peer.node == replacement_->by)
+    return !member.recalled.prepared || planted("called-off-seal-forgotten");
+  return seat_of(base_.seats, member.peer.node) == base_.unaware &&
+         !planted("second-move-passes-unaware-keeper") && !member.recalled.knows_seats;
 }
 
 bool Reset::only_old_set_has_sealed() const {
@@ -390,7 +407,7 @@ bool Reset::only_old_set_has_sealed() const {
 }
 
 void Reset::try_choosing() {
-  if (only_old_set_has_sealed()) return call_off_replacement();
+  if (!planted("replacement-awaits-hung-disks") && only_old_set_has_sealed()) return call_off_replacement();
   if (!enough([](const Member& member) { return member.sealed.has_value(); })) return;
   const bool all_heard = std::ranges::all_of(members_, [&](const Member& member) {
     return member.sealed || !member.answered() || !links_.can_keep(member.peer.node);
@@ -400,7 +417,7 @@ void Reset::try_choosing() {
   });
   if (!all_heard && !waited_for_stragglers(needed ? context_.lease_over(2) : Duration{})) return;
 
-  if (cold_ && return_to_recorded_seats()) return;
+  if (!planted("empty-newcomer-completes-a-cold-start") && cold_ && return_to_recorded_seats()) return;
   end_forgotten_attempts();
 
   std::array<const msg::Sealed*, keeper_count> reports{};
@@ -442,13 +459,15 @@ void Reset::try_choosing() {
   // the copies are made.
   mending_.emplace(context_, links_, view_.generation, view_.seats, Mending::Pace::urgent);
   // The record has keepers drop the versions before it, and may then be withdrawn.
-  if (outgoing_ && left_.counts) mending_->discount(replacement_->seat);
+  if (!planted("withdrawn-record-rests-on-newcomer") && outgoing_ && left_.counts)
+    mending_->discount(replacement_->seat);
   for (const Chosen& chosen : versions) {
     INVARIANT(chosen.version.generation < view_.generation,
               "a reset chose a version that is not older than itself");
     append(record_.versions, chosen.page, chosen.version);
     if (mending_->needless(chosen)) continue;
-    if (chosen.holders == 0 || (chosen.confirmed && !(leaver_works || cold_ || joint_))) {
+    if (chosen.holders == 0 ||
+        (chosen.confirmed && !(leaver_works || (cold_ && !planted("cold-reset-before-copies")) || joint_))) {
       thin_.push_back(chosen);
     } else {
       mending_->add(chosen);
@@ -483,7 +502,9 @@ void Reset::call_off_replacement() {
 // Disks that have sealed again since a withdrawal were only slow, and a second one might be followed by any
 // number.
 bool Reset::only_old_set_can_accept() {
-  if (slow_to_seal_ || setbacks_.withdrawn == base_.seats) return false;
+  if ((!planted("withdrawn-for-an-old-seal") && slow_to_seal_) ||
+      (!planted("withdrawn-for-ever") && setbacks_.withdrawn == base_.seats))
+    return false;
   const auto votes = std::ranges::count_if(members_, [](const Member& m) { return m.counts && m.accepted; });
   return outgoing_ && std::cmp_equal(votes, quorum - 1) && waited_for_stragglers(context_.lease_over(2)) &&
          left_.sealed && links_.can_keep(*outgoing_) && !links_.superseded(left_.peer);
@@ -507,7 +528,8 @@ msg::Open Reset::opening() const {
   msg::Open open{.shard = shard_, .view = view_, .mended = mended(), .lapsed = lapsed_};
   for (const Member& member : members_) {
     if (member.joined)
-      (member.counts || refilled_ ? open.admitted : open.refilling).push_back(member.peer.incarnation);
+      (planted("empty-keeper-counts") || member.counts || refilled_ ? open.admitted : open.refilling)
+          .push_back(member.peer.incarnation);
   }
   return open;
 }
@@ -585,6 +607,7 @@ bool Reset::stranded() const {
 }
 
 bool Reset::hopeless() const {
+  if (planted("seal-from-later-incarnation")) return false;
   const auto able = [&](const Member& member) { return links_.can_keep(member.peer.node); };
   if (phase_ == Phase::recalling)
     return static_cast<std::size_t>(std::ranges::count_if(members_, able)) < quorum;
@@ -617,7 +640,8 @@ void Reset::advance(const Shelf& shelf, std::size_t shares) {
       enough([](const Member& member) { return member.accepted; })) {
     return open();
   }
-  if (phase_ == Phase::accepting && only_old_set_can_accept()) return withdraw_record();
+  if (!planted("record-awaits-hung-disks") && phase_ == Phase::accepting && only_old_set_can_accept())
+    return withdraw_record();
 
   if (hopeless()) {
     phase_ = Phase::abandoned;

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "core/planted.h"
 #include "keeping/retention.h"
 
 namespace fdsm {
@@ -73,6 +74,9 @@ void Shelf::recover(const StoredVersion& stored) {
 }
 
 bool Shelf::store(const Extent& extent) {
+  if (planted("older-version-wins"))
+    for (const ExtentPage& saved : extent.pages)
+      pages_.erase_if(saved.page, [&](const Kept& kept) { return kept.version() > saved.version; });
   const std::size_t known = pages_.size();
   boost::container::static_vector<Handle, Extent::most_pages> handles;
   for (const ExtentPage& saved : extent.pages) {
@@ -85,18 +89,22 @@ bool Shelf::store(const Extent& extent) {
     Kept& kept = entry(saved.page, saved.version);
     if (kept.handle != *handle) free_bytes(kept);
     kept.handle = *handle++;
+    if (planted("extent-indexed-by-its-first-page")) kept.handle = handles.front();
     damaged_.erase({saved.page, saved.version});
   }
   return pages_.size() != known;
 }
 
 void Shelf::confirm(PageId page, Version version, const Era& era) {
+  if (planted("late-snapshot-dropped") && newest(page) > version)
+    return void(pages_.erase_if(page, [&](const Kept& kept) { return kept.version() == version; }));
   const auto versions = pages_.of(page);
   const auto subject = place_of(versions, version);
   if (subject == versions.end() || subject->version() != version) return;
   subject->confirmed = true;
-
-  const Retention retention{era};
+  Era told = era;
+  if (planted("two-versions-kept")) told.checkpoint = std::max(era.checkpoint, newest(page).interval);
+  const Retention retention{told};
   std::optional<std::uint32_t> covered;
   pages_.erase_if(page, [&](const Kept& kept) {
     // A keeper that missed this generation's record cannot tell which older versions that record chose, and

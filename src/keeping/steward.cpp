@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/planted.h"
 #include "keeping/seating.h"
 
 namespace fdsm {
@@ -17,6 +18,7 @@ constexpr std::size_t shards_a_tick = 2048;
 // of the cluster. A keeper promises a generation to one steward only.
 Generation generation_after(Generation highest, Peer steward) {
   const std::uint64_t counter = (raw(highest) >> 32) + 1;
+  if (planted("generation-used-twice")) return Generation{counter << 32};
   return Generation{counter << 32 | (scramble(raw(steward.incarnation)) & 0xffff'ffff)};
 }
 
@@ -70,8 +72,8 @@ std::optional<Replacement> Steward::replacement(ShardId shard, Duration early) {
       std::ranges::count_if(seats, [&](const Seat& seat) { return !links_.can_keep(seat.node); });
   // No other seat can move without the keeper that has missed the last move.
   const std::size_t unaware = directory_.view(shard).unaware;
-  const bool goes_first = unaware < keeper_count && !links_.can_keep(seats[unaware].node) &&
-                          !context_.host(seats[unaware].node).lost;
+  const bool goes_first = !planted("replaced-in-seat-order") && unaware < keeper_count &&
+                          !links_.can_keep(seats[unaware].node) && !context_.host(seats[unaware].node).lost;
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     const NodeId node = seats[seat].node;
     if ((absent > 1 && links_.can_keep(node)) || (goes_first && seat != unaware)) continue;
@@ -435,7 +437,8 @@ void Steward::on(Peer from, const msg::Complain& complaint) {
   if (kept == nullptr) return;
   if (complaint.rewind.number > kept->wanted.number) kept->wanted = complaint.rewind;
   if (behind) return;
-  for (const Peer peer : complaint.missed) links_.note_missed(peer);
+  if (!planted("suspect-renewed"))
+    for (const Peer peer : complaint.missed) links_.note_missed(peer);
   kept->steward_unreachable = kept->steward_unreachable || complaint.steward_unreachable;
   Watch& watch = watches_[complaint.shard];
   watch.seconded_at = context_.now;

@@ -1,5 +1,7 @@
 #include "keeping/subscribers.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 
 void Subscribers::list(ShardId shard, Generation generation) {
@@ -35,8 +37,8 @@ bool Subscribers::recall(ShardId shard, const std::function<bool(NodeId)>& too_s
 
 bool Subscribers::evict(const Tenant& tenant) {
   Subscriber& subscriber = subscribers_[tenant.peer];
-  if (!over(tenant.peer, subscriber)) return false;
-  subscriber.floor = std::max(subscriber.floor, tenant.number);
+  if (!over(tenant.peer, subscriber) && !planted("subscriber-evicted-under-lease")) return false;
+  if (!planted("eviction-raises-no-floor")) subscriber.floor = std::max(subscriber.floor, tenant.number);
   return true;
 }
 

@@ -1,11 +1,14 @@
 #include "keeping/subscriptions.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 
 bool Subscriptions::lists(const Subscription& subscription, ShardId shard, Generation generation) const {
   const Promise promise = links_.promise(subscription.keeper.node);
-  if (subscription.session == 0 || subscription.keeper.incarnation != promise.incarnation ||
-      subscription.session != promise.session) {
+  if (subscription.session == 0 ||
+      (!planted("list-outlasts-keeper") && subscription.keeper.incarnation != promise.incarnation) ||
+      (!planted("list-outlasts-session") && subscription.session != promise.session)) {
     return false;
   }
   const auto entry = subscription.list.find(shard);
@@ -42,7 +45,8 @@ std::vector<msg::Listed> Subscriptions::take(Peer from, const msg::Listing& list
   }
   subscription.urged = subscription.urged || listing.urgent;
   stirred_.insert(from.node);
-  const bool follows = listing.since <= subscription.edition && subscription.edition <= listing.edition;
+  const bool follows = listing.since <= subscription.edition &&
+                       (planted("older-list-taken") || subscription.edition <= listing.edition);
   if (!subscription.open || listing.number != subscription.number || !follows) return {};
 
   subscription.session = std::max(subscription.session, listing.session);
@@ -87,7 +91,8 @@ void Subscriptions::advance() {
 void Subscriptions::tick() {
   for (Subscription& subscription : subscriptions_.all()) {
     if (!subscription.open) continue;
-    if (context_.now > subscription.needed_until + context_.timing.lease + context_.grace) {
+    if ((planted("subscription-ends-under-lease") && context_.random() % 8 == 0) ||
+        context_.now > subscription.needed_until + context_.timing.lease + context_.grace) {
       subscription.open = false;
       subscription.session = 0;
       send(subscription);

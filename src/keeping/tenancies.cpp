@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "core/invariant.h"
+#include "core/planted.h"
 
 namespace fdsm {
 namespace {
@@ -19,7 +20,7 @@ constexpr std::uint8_t most_wakings = 12;
 template <class Value>
 Value third_highest(std::array<Value, keeper_count> values) {
   std::ranges::sort(values, std::greater{});
-  return values[quorum - 1];
+  return values[(planted("lease-from-two") ? 2 : quorum) - 1];
 }
 
 template <class Kind>
@@ -80,8 +81,9 @@ void Tenancies::consider_resting(ShardId shard, Tenancy& tenancy) {
       hidden_pages_ >= pages_hidden_a_tick) {
     return;
   }
-  if (std::ranges::any_of(occupants_,
-                          [&](const Occupant* occupant) { return occupant->expects_news(shard); }))
+  if (!planted("rests-while-waiting") && std::ranges::any_of(occupants_, [&](const Occupant* occupant) {
+        return occupant->expects_news(shard);
+      }))
     return void(tenancy.used_at = context_.now);
   // Keepers would miss one that has registered.
   if (!tenancy.listed) return vacate(shard);
@@ -114,7 +116,8 @@ const Tenancy* Tenancies::obtain(ShardId shard, bool writer) {
   Tenancy& tenancy = *tenancies_[raw(shard)];
   if (!writer || tenancy.writes) return granted;
   // Keepers turn other writers away from a shard that has skipped a restore, but this one has registered.
-  if (tenancy.view.steward == context_.self && tenancy.view.opened && context_.behind(tenancy.view)) {
+  if (tenancy.view.steward == context_.self && tenancy.view.opened && context_.behind(tenancy.view) &&
+      !planted("skipped-shards-steward-writes")) {
     if (tenancy.state == State::active || !tenancy.bound()) outdated_.insert(shard);
     return nullptr;
   }
@@ -153,7 +156,8 @@ bool Tenancies::leased(ShardId shard) {
 
 const Tenancy* Tenancies::in(ShardId shard, Generation generation) const {
   const Tenancy* tenancy = find(shard);
-  const bool holds = tenancy != nullptr && tenancy->view.generation == generation &&
+  const bool holds = tenancy != nullptr &&
+                     (planted("any-generation-accepted") || tenancy->view.generation == generation) &&
                      (tenancy->state == State::active || tenancy->state == State::vacating);
   return holds ? tenancy : nullptr;
 }
@@ -183,7 +187,7 @@ bool Tenancies::supported(const Tenancy& tenancy, std::size_t seat) const {
   const Tenancy::Support& support = tenancy.support[seat];
   const Promise promise = links_.promise(tenancy.view.seats[seat].node);
   return support.session != 0 && support.incarnation == promise.incarnation &&
-         support.session == promise.session;
+         (planted("closed-session-renewed") || support.session == promise.session);
 }
 
 bool Tenancies::newly_dropped(const Tenancy& tenancy) const {
@@ -245,6 +249,7 @@ void Tenancies::on(Peer from, const msg::Listing& listing) {
     const auto seat = seat_of(tenancy->view.seats, from.node);
     if (!seat || supported(*tenancy, *seat)) continue;
     if (tenancy->state == State::active) ++context_.counters.listed_recalls;
+    if (planted("list-confirmed-early")) continue;
     subscriptions_.hold(from.node, shard);
     vacate(shard);
   }
@@ -272,7 +277,7 @@ void Tenancies::review(ShardId shard, Tenancy& tenancy) {
                         subscriptions_.covers(keeper, shard, tenancy.view, tenancy.number);
     if (!registered && !listed) continue;
     // It would take saves of what programs have computed under leases that only look good.
-    if (!links_.obtain_witness(tenancy.view.seats[seat].node)) {
+    if (!planted("stopped-clock-strangers") && !links_.obtain_witness(tenancy.view.seats[seat].node)) {
       unwitnessed_.insert(shard);
       continue;
     }
@@ -282,6 +287,8 @@ void Tenancies::review(ShardId shard, Tenancy& tenancy) {
   }
   if (third_highest(until) == Time{}) return;
   tenancy.expiry = std::max(tenancy.expiry, third_highest(until));
+  if (planted("steward-without-lease") && tenancy.view.steward == context_.self)
+    tenancy.expiry = context_.now + context_.settings.lease;
   if (!tenancy.bound()) {
     // A steward's pages need a reset when it goes, so it must never count as a mere reader.
     if (tenancy.view.steward == context_.self && third_highest(rights) == 0) return;
@@ -438,7 +445,8 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   review(shard, tenancy);
   const bool hurry = awaited || tenancy.expiry < now + context_.lease_over(3);
   // An overloaded node repeats itself less often, but a keeper that has ended its leases is news.
-  const Duration grace = newly_dropped(tenancy) ? Duration{} : context_.grace;
+  const Duration grace =
+      !planted("strain-delays-news") && newly_dropped(tenancy) ? Duration{} : context_.grace;
   if (now - tenancy.asked_at >= (hurry ? context_.timing.reply : context_.timing.interest) + grace / 2)
     ask(shard, tenancy, false);
   if (tenancy.active_since == Time{}) return;

@@ -1,5 +1,7 @@
 #include "link/bulk_window.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -15,7 +17,7 @@ std::size_t BulkWindow::room() {
     bytes_ -= parcels_.front().bytes;
 
   const Time widens_at = urgent_at_ + lull + 4 * context_.round_trip;
-  const bool waits = context_.now < context_.bulk_waits_until;
+  const bool waits = planted("bulk-waits-for-ever") || context_.now < context_.bulk_waits_until;
   if (waits && context_.now < widens_at) {
     ++context_.counters.bulk_waits;
     context_.wake_at(std::min(widens_at, context_.bulk_waits_until));

@@ -1,5 +1,7 @@
 #include "link/clocks.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -18,10 +20,12 @@ bool Clocks::disputes(const Batch& batch, const Context& context, Time clock_ran
   const Duration missed = shortfall(batch, context.now);
   // After a long silence the allowance for drift leaves only a part of a leap, which is no short standstill.
   const Duration standstill = context.timing.standstill;
-  const Duration least = missed > standstill ? standstill : context.timing.hold;
+  const Duration least =
+      planted("old-leap-passes-for-short-stop") || missed > standstill ? standstill : context.timing.hold;
   if (missed <= least || missed - (batch.gaps - peers_gaps_) > least) return false;
   disputed_since_ = std::min(disputed_since_, context.now);
-  if (clock_ran_until < disputed_since_) return context.now < disputed_since_ + context.timing.lease;
+  if (!planted("standstill-passes-for-leap") && clock_ran_until < disputed_since_)
+    return context.now < disputed_since_ + context.timing.lease;
   // The comparison begins anew, with a reading from after the leap.
   if (batch.echo < disputed_since_) return true;
   last_echoed_.reset();
@@ -34,14 +38,16 @@ Duration Clocks::missed_here(const Batch& batch, const Context& context) {
   // Over a longer one, the allowance for drift could hide a standstill.
   const Duration longest_gap = 2 * context.timing.lease;
   const Duration missed = shortfall(batch, now);
-  if (!last_echoed_ || now - last_echoed_->here > longest_gap) compared_since_ = now;
+  if (!last_echoed_ ||
+      (!planted("stopped-clock-old-acquaintances") && now - last_echoed_->here > longest_gap))
+    compared_since_ = now;
   if (batch.echo != Time{} && (!last_echoed_ || batch.echo > last_echoed_->here)) {
     last_echoed_ = {.here = batch.echo, .there = batch.sent_at - batch.held};
     peers_gaps_ =
         batch.held > context.timing.standstill ? std::max(peers_gaps_, batch.gaps - batch.held) : batch.gaps;
     if (batch.echo >= disputed_since_) disputed_since_ = never;
   }
-  return missed;
+  return planted("stopped-clock-unnoticed") ? Duration{} : missed;
 }
 
 bool Clocks::admits(const Batch& batch, const Context& context, Duration patience) {
@@ -49,7 +55,8 @@ bool Clocks::admits(const Batch& batch, const Context& context, Duration patienc
   if (last_heard_ && batch.echo < doubted_since_) {
     const Duration silence = now - last_heard_->here;
     const Duration missed = silence - at_most(batch.sent_at - last_heard_->there);
-    if (silence > context.timing.stranded + patience && missed > context.timing.standstill) {
+    if (silence > context.timing.stranded + patience && !planted("stopped-clock-saves") &&
+        missed > context.timing.standstill) {
       doubted_since_ = std::min(doubted_since_, now);
       return false;
     }
@@ -65,6 +72,8 @@ bool Clocks::admits(const Batch& batch, const Context& context, Duration patienc
 void ShortStop::note(Time from, Duration missed, const Context& context) {
   if (missed <= context.timing.hold) return;
   std::erase_if(stops_, [&](const Stop& stop) { return !stop.matters(context); });
+  if (planted("short-stops-add-up") && !stops_.empty() && from >= stops_.back().found_at)
+    missed += stops_.back().missed;
   if (stops_.empty() || from >= stops_.back().found_at) return stops_.push_back({from, context.now, missed});
   // Every peer shows the same standstill.
   if (Stop& last = stops_.back(); missed > last.missed + context.timing.hold)

@@ -1,5 +1,7 @@
 #include "link/cluster_clock.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 
 void ClusterClock::take(const Batch& batch) {
@@ -21,6 +23,7 @@ void ClusterClock::vouch(Time until) {
 
 Duration ClusterClock::leap() const {
   const Duration beyond_drift = gained_ - vouched_.gained - (context_.now - vouched_.at) / 32;
+  if (planted("stopped-clock-no-witness")) return {};
   return beyond_drift > context_.timing.standstill ? beyond_drift : Duration{};
 }
 

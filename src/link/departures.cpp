@@ -1,6 +1,7 @@
 // The end of a turn: each link's batches are made, and those with the same first hop share a packet.
 #include <utility>
 
+#include "core/planted.h"
 #include "link/links.h"
 #include "link/weight.h"
 
@@ -82,7 +83,7 @@ Batch Links::header(Link& link, Path path, bool prompt, bool wants_answer, bool 
               .trial = trial,
               .wants_answer = wants_answer || prompt || wanted(link),
               .prompt = prompt,
-              .gaps = gaps_,
+              .gaps = planted("leap-passes-for-standstill") ? Duration{} : gaps_,
               .cluster_time = cluster_clock_.now(),
               .grace = context_.grace,
               .round_trip = context_.round_trip,

@@ -1,5 +1,7 @@
 #include "link/job_patience.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -23,9 +25,10 @@ void RestartCost::follow(const Context& context) {
 }
 
 Duration JobPatience::beyond_lease(const Context& context, Time since, Time urged_until) const {
-  if (attempt_ <= context.era.ended) return {};
-  if (context.now < urged_until) return {};
+  if (planted("ended-attempt-waited-for") ? attempt_ == 0 : attempt_ <= context.era.ended) return {};
+  if (!planted("outsider-cannot-urge") && context.now < urged_until) return {};
   const Duration lease = context.timing.lease;
+  if (planted("waiting-counts-as-work")) since = context.now;
   return std::max(std::min(since - work_began_, most_patience), least_patient_leases * lease) - lease;
 }
 

@@ -1,5 +1,7 @@
 #include "link/lease.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 
 void Lease::meet(Incarnation incarnation) {
@@ -18,9 +20,11 @@ void Lease::take_heartbeat(const Batch& batch, Leeway leeway) {
   const bool newest = batch.sent_at > echo_;
   Time sent_by = now;
   // Only the newest batch is echoed, and that one has had its renewal unless its sender passed for deaf.
-  if (batch.sent_at < echo_) sent_by = deaf_ ? heard_at_ : renewed_at_;
+  const bool renews =
+      (deaf_ && !planted("overtaken-straggler-never-renews")) || planted("overtaken-straggler-renews");
+  if (batch.sent_at < echo_) sent_by = renews ? heard_at_ : renewed_at_;
   // A straggler from before a silence gives its sender no lease from later than it was sent.
-  if (newest && echo_ != Time{} && overdue(heard_at_, leeway)) {
+  if (newest && echo_ != Time{} && !planted("straggler-renews") && overdue(heard_at_, leeway)) {
     const Duration apart = batch.sent_at - echo_;
     sent_by = std::min(sent_by, heard_at_ + apart + apart / 16);
   }
@@ -31,7 +35,8 @@ void Lease::take_heartbeat(const Batch& batch, Leeway leeway) {
   // An echo of something older does not answer for the last batch. Nor is one that has come late, from a
   // node in search of a way, any sign that it hears now.
   const bool old = now - std::max(batch.echo, unechoed_since_) > timing.heartbeat + leeway.grace;
-  const bool hears = batch.echo > answered_ && !((batch.unanswered || batch.searching) && old);
+  const bool hears = batch.echo > answered_ &&
+                     !((batch.unanswered || batch.searching) && old && !planted("old-echo-renews"));
   if (hears) unechoed_since_ = sent_at_ > batch.echo ? sent_at_ : never;
   if (now - sent_at_ > timing.interest) unechoed_since_ = never;
   // Each renewal meanwhile adds to the wait for its lease. A wrong guess lasts only until its next echo.
@@ -43,8 +48,11 @@ void Lease::take_heartbeat(const Batch& batch, Leeway leeway) {
     renewed_at_ = std::max(sent_by, renewed_at_);
   } else if (newest && batch.unanswered && batch.to.incarnation == context_.self.incarnation) {
     // Its lease is no newer than what it last heard. A first contact gets one lease to complete.
-    const Time newest_lease = batch.stands_aside ? batch.leased_from : batch.echo;
-    renewed_at_ = std::min(renewed_at_, std::max({newest_lease, met_at_, forgiven_to_}));
+    const Time newest_lease =
+        !planted("idle-echo-prolongs") && batch.stands_aside ? batch.leased_from : batch.echo;
+    renewed_at_ =
+        std::min(renewed_at_,
+                 std::max({newest_lease, met_at_, planted("leap-ends-deaf-lease") ? Time{} : forgiven_to_}));
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "core/planted.h"
 #include "link/weight.h"
 
 namespace fdsm {
@@ -140,7 +141,8 @@ void Links::receive(Batch batch) {
   if (context_.host(link.node).lost) return ping(link.node);
 
   if (batch.tip != link.node || (batch.way == Way::relay && routes_.late(link.node)))
-    split_.note_bridge(link.node, context_);
+    split_.note_bridge(planted("one-relay-makes-split") ? static_cast<NodeId>(batch.number % 8) : link.node,
+                       context_);
   routes_.take_arrival(batch);
   take_heartbeat(batch, link);
   if (batch.to.incarnation != Incarnation{} && batch.to.incarnation != context_.self.incarnation) {
@@ -149,7 +151,9 @@ void Links::receive(Batch batch) {
   }
   if (batch.to.incarnation == context_.self.incarnation && batch.echo <= context_.now) {
     // Before its first lease a node has no witness, and needs none.
-    if (link.clocks.disputes(batch, context_, has_had_lease_ ? clock_ran_until_ : context_.now)) {
+    if (link.clocks.disputes(
+            batch, context_,
+            planted("idle-keeper-needs-witness") || has_had_lease_ ? clock_ran_until_ : context_.now)) {
       if (const Link* witness = live_witness()) ping(witness->node);
       return keep_in_touch(link.node);
     }
@@ -160,7 +164,7 @@ void Links::receive(Batch batch) {
     examine_short_stop();
     if (missed_time_) return;
     // A node of this machine would have been frozen too.
-    if (is_witness(link) && !context_.same_machine(link.node))
+    if (is_witness(link) && (!context_.same_machine(link.node) || planted("stopped-clock-own-machine")))
       clock_ran_until_ = std::max(clock_ran_until_, batch.echo);
     cluster_clock_.take(batch);
     // Before its first lease, a node has had nothing that could go stale.
@@ -239,6 +243,12 @@ void Links::recover(Link& link) {
 }
 
 void Links::take_numbered(Batch& batch, Link& link) {
+  if (planted("repeated-grant")) {
+    for (std::uint64_t number = batch.first; const Message& message : batch.numbered) {
+      if (number++ < link.numbered.expected() && std::holds_alternative<msg::Grant>(message))
+        deliveries_.push_back({batch.from, message});
+    }
+  }
   const auto fresh = link.numbered.take_messages(batch);
   if (!fresh) return complain(link);
   if (!fresh->empty()) bulk_window_.note_urgent_traffic();
@@ -259,7 +269,8 @@ void Links::pass_on(Batch batch) {
     const NodeId far =
         first_hop && !context_.same_machine(next) ? routes_.gateways().at(next, context_.self.node) : next;
     // Each sender would otherwise have to find out for itself that the other gateway is gone.
-    Link& onward = link(far != next && routes_.take_as_gateway(far) ? far : next);
+    Link& onward =
+        link(far != next && (planted("dead-far-gateway-used") || routes_.take_as_gateway(far)) ? far : next);
     onward.enclosures.push_back(std::move(batch));
     return depart_soon(onward);
   }

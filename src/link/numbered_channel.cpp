@@ -2,13 +2,18 @@
 
 #include <utility>
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 constexpr std::size_t most_early_batches = 16;
 }
 
 Message* NumberedChannel::never_sent() {
-  return !empty() && unacknowledged_.back().sent_at == never ? &unacknowledged_.back().message : nullptr;
+  return !empty() && (unacknowledged_.back().sent_at == never ||
+                      (planted("run-grows-after-sending") && unsent() > 0))
+             ? &unacknowledged_.back().message
+             : nullptr;
 }
 
 void NumberedChannel::rewind() {

@@ -3,6 +3,7 @@
 #include <boost/pfr/core.hpp>
 
 #include "core/messages/runs.h"
+#include "core/planted.h"
 
 namespace fdsm {
 namespace {
@@ -32,7 +33,7 @@ bool add_sequel(Kind& run, Kind& next) {
   std::vector<msg::Sequel> sequels = std::exchange(run.sequels, {});
   swap_fields(run, first);
   swap_fields(next, sequel);
-  const bool fits = fields_alike(run, next);
+  const bool fits = planted("run-of-unlike-messages") || fields_alike(run, next);
   if (fits && sequels.empty()) sequels.reserve(PageGroup::size / 2);
   fits ? sequels.push_back(std::move(sequel)) : swap_fields(next, sequel);
   swap_fields(run, first);
@@ -85,7 +86,9 @@ void Intake::begin_turn(std::vector<Delivery>& due) {
 
 void Intake::take(Peer from, Message&& message, std::vector<Delivery>& due) {
   auto line = std::ranges::find(lines_, from, [](const Line& one) { return one.front().from; });
-  if (line == lines_.end() && make_room(message)) return due.push_back({from, std::move(message)});
+  if ((planted("put-off-run-overtaken") && run_length(message) == 1) ||
+      (line == lines_.end() && make_room(message)))
+    return due.push_back({from, std::move(message)});
   if (line == lines_.end()) line = lines_.emplace(line);
   line->push_back({from, std::move(message)});
   ++waiting_;

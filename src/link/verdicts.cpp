@@ -1,6 +1,7 @@
 // What other parts ask about a node: whether it is there, and until when its leases run.
 #include <fmt/format.h>
 
+#include "core/planted.h"
 #include "link/links.h"
 
 namespace fdsm {
@@ -85,7 +86,9 @@ bool Links::slow_disk(NodeId node) const {
 }
 
 bool Links::disk_in_doubt(NodeId node) const {
-  if (node == context_.self.node) return context_.ports.disk.in_doubt() || context_.repairs_copies;
+  if (node == context_.self.node)
+    return context_.ports.disk.in_doubt() ||
+           (!planted("doubt-ends-before-repair") && context_.repairs_copies);
   const Link* link = find(node);
   return link != nullptr && link->disk_in_doubt;
 }
@@ -111,8 +114,10 @@ Duration Links::grace(NodeId node) const {
 
 Duration Links::patience(NodeId node, Time awaited_since) const {
   const Link* link = find(node);
-  const Time renewed_at = link != nullptr ? link->lease.renewed_at() : Time{};
-  return std::max({grace(node), split_.patience(context_, renewed_at),
+  const Time renewed_at =
+      !planted("healed-split-shields-all") && link != nullptr ? link->lease.renewed_at() : Time{};
+  return std::max({grace(node),
+                   planted("bridged-split-convicts") ? Duration{} : split_.patience(context_, renewed_at),
                    link != nullptr ? job_patience(*link, awaited_since) : Duration{}});
 }
 
@@ -174,7 +179,9 @@ Time Links::session_end(Peer tenant, std::uint64_t session) const {
   if (link == nullptr || outlived(tenant)) return Time{};
   const bool current = link->incarnation == tenant.incarnation && link->lease.session() == session;
   if (!current) return link->lease.closed_end();
-  return link->lease.renewed_at() + context_.timing.given_lease + patience(tenant.node);
+  if (planted("no-drift-margin")) return link->lease.renewed_at() + context_.settings.lease;
+  return link->lease.renewed_at() + context_.timing.given_lease +
+         (planted("lapse-convicts") ? grace(*link) : patience(tenant.node));
 }
 
 void Links::keep_tenants(const std::function<bool(NodeId)>& stays) {

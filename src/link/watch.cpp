@@ -2,6 +2,7 @@
 #include <functional>
 #include <utility>
 
+#include "core/planted.h"
 #include "link/links.h"
 
 namespace fdsm {
@@ -51,7 +52,7 @@ bool Links::obtain_witness(NodeId keeper) {
   std::size_t here = 1;
   for (const Link& link : links_.all()) {
     if (!wanted(link) || link.lease.promise().until <= context_.now) continue;
-    if (context_.same_machine(link.node)) {
+    if (!planted("stopped-clock-own-machine") && context_.same_machine(link.node)) {
       ++here;
     } else if (is_witness(link)) {
       witnesses.push_back(&link);
@@ -74,7 +75,7 @@ const Links::Link* Links::live_witness() {
         (witness == nullptr || link.lease.answered() > witness->lease.answered()))
       witness = &link;
   }
-  const bool lives = witness != nullptr &&
+  const bool lives = witness != nullptr && !planted("leap-overrules-witness") &&
                      context_.now - witness->lease.answered() < context_.timing.lease + grace(*witness);
   return lives ? witness : nullptr;
 }
@@ -87,7 +88,7 @@ void Links::examine_leap() {
 }
 
 void Links::examine_short_stop() {
-  if (!short_stop_.matters(context_)) return;
+  if (planted("short-stop-unnoticed") || !short_stop_.matters(context_)) return;
   for (const Link& link : links_.all()) {
     if (link.lease.waiting_since() != never && !missed_time_)
       missed_time_ = short_stop_.outran(link.lease.answered(), context_);
@@ -129,14 +130,18 @@ void Links::tick() {
         !overdue(link, link.lease.heard_at())) {
       ++context_.counters.deputies_unheard;
     }
-    if (context_.grace > Duration{} || link.patience.overloaded(context_)) split_.note_overload(context_);
+    if (context_.grace > Duration{} || planted("idle-bridge-shields-the-silent") ||
+        link.patience.overloaded(context_))
+      split_.note_overload(context_);
     if (probes_.delay(link.node) > Duration{}) late_machines.insert(context_.host(link.node).machine);
     if (link.tenant) look_after_tenant(link);
     const Duration silence = now - link.lease.heard_at();
     if (link.patience.awaits_answer() && silence > context_.timing.fading &&
         silence < Split::leases * context_.timing.lease)
       silent_machines.insert(context_.host(link.node).machine);
-    if (now - link.lease.sent_at() < context_.timing.lease && !rounds_.adjacent(link.node)) ++peers;
+    if (now - link.lease.sent_at() < context_.timing.lease &&
+        (planted("rounds-feed-themselves") || !rounds_.adjacent(link.node)))
+      ++peers;
     link.unconfirmed.forget_before(now - context_.timing.interest - grace(link));
   }
   rounds_.count_peers(peers);

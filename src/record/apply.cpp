@@ -1,6 +1,7 @@
 #include <utility>
 
 #include "core/invariant.h"
+#include "core/planted.h"
 #include "record/ancestry.h"
 #include "record/events.h"
 #include "record/placement.h"
@@ -69,7 +70,7 @@ void pass_to_outsiders(JobRecord& record) {
 
 void note_checkpoint(JobRecord& record, std::uint64_t step, bool lent) {
   if (record.filling == 0 || record.legs.empty()) extend_legs(record);
-  record.checkpoint += lent ? 1 : numbers_unless_lent;
+  record.checkpoint += planted("checkpoint-adds-one") || lent ? 1 : numbers_unless_lent;
   record.changes_at_checkpoint = record.block.changes;
   if (record.has_checkpoint && record.filling == 0 && step <= record.step)
     record.steps_before += record.step - step + 1;
@@ -272,7 +273,7 @@ Verdict on(JobRecord& record, const BeginJob& event) {
   if (event.start == Start::accept_loss) accept_loss(record, record.stake ? Block::watched : Block::settled);
   record.stake.guarded = record.stake && !record.held() && event.guarded;
   if (record.contents == Contents::kept) return overtaken;
-  if (record.starts_from_checkpoint()) order_rewind(record);
+  if (!planted("run-starts-mid-step") && record.starts_from_checkpoint()) order_rewind(record);
   // Leave to undo others' writes, or to build on the last job's, must not pass to the next run.
   const bool has_leave = event.start == Start::resume || event.start == Start::accept_loss;
   const bool follows_another = record.last_job.ranks != 0 && (record.last_job.finished || !event.same_job);

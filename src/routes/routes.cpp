@@ -3,6 +3,8 @@
 
 #include <utility>
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -18,6 +20,7 @@ Way reverse(Way way) { return way == Way::row ? Way::column : way == Way::column
 
 Route& Routes::route(NodeId peer) {
   const bool known = routes_.find(peer) != nullptr;
+  if (planted("route-sleeps-on") && known) return *routes_.find(peer);
   Route& route = routes_.obtain(peer, peer);
   if (!known && context_.now < wary_until_) route.doubted = route.next_number;
   return route;
@@ -175,9 +178,10 @@ bool Routes::try_gateways(Route& route, const Cargo& cargo, RoutePlan& plan) {
   if (!hop) return false;
   if (!take_as_gateway(*hop)) return false;
   const Trail& trail = route[Way::gateway];
-  if (!suspect(route, Way::gateway) && trail.echoed >= route.doubted)
+  if (planted("silent-gateway-is-kept") || (!suspect(route, Way::gateway) && trail.echoed >= route.doubted))
     return plan.path = {Way::gateway, *hop}, true;
-  if (context_.now - trail.sent_at > 2 * context_.timing.lease && probes_.take(route.peer))
+  if (context_.now - trail.sent_at > 2 * context_.timing.lease && probes_.take(route.peer) &&
+      !planted("gateway-is-never-retested"))
     plan.trials.push_back({Way::gateway, *hop});
   return false;
 }
@@ -187,7 +191,8 @@ bool Routes::take_as_gateway(NodeId node) {
   Route& route = this->route(node);
   route.gateway_until = context_.now + gateway_leases * context_.timing.lease;
   return !doubtful(node) && route.heard_at != Time{} &&
-         context_.now - route.heard_at < context_.timing.fading + route.grace + slack(route);
+         (planted("unheard-gateway-used") ||
+          context_.now - route.heard_at < context_.timing.fading + route.grace + slack(route));
 }
 
 // The way that would be the cheapest is tried again, less often the longer it has failed.

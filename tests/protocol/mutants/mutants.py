@@ -1,9 +1,8 @@
-"""Plants bugs in copies of the core, and checks that the tests catch each.
+"""Checks that the tests catch each bug that is planted in the protocol.
 
-The files in bugs/ list safety rules, each with a bug that breaks it:
+A bug has one or more marks in src/, `planted("NAME")`, and an entry of that name in bugs/:
 
-edits     [file under src/, text that it contains once, what that text becomes]. In the last, BUG is true
-          while this bug is switched on, and @ stands for the text that was found.
+rule      The safety rule that it breaks.
 scenario  The test that must catch the bug. Without one, some seed of the simulator must,
 simulate  with these options.
 """
@@ -14,60 +13,37 @@ import re
 import subprocess
 import sys
 import tomllib
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-SOURCES = HERE.parents[2] / "src"
-
-
-@dataclass
-class Edit:
-    file: str
-    find: str
-    becomes: str
-
-    def pattern(self) -> re.Pattern[str]:
-        """Ignores layout, which belongs to the formatter."""
-        return re.compile(r"\s*".join(re.escape(token) for token in re.findall(r"\w+|\S", self.find)))
-
-    def applies(self) -> bool:
-        return len(self.pattern().findall((SOURCES / self.file).read_text())) == 1
-
-    def apply(self, bug: str, text: str) -> str:
-        template = self.becomes.replace("BUG", f'planted("{bug}")')
-        return self.pattern().sub(lambda found: template.replace("@", found.group()), text)
 
 
 @dataclass
 class Bug:
     rule: str
-    edits: list[Edit]
-    scenario: str | None
-    simulate: list[str]
+    scenario: str | None = None
+    simulate: str = ""
 
 
-def read_bugs(lists: Path) -> dict[str, Bug]:
-    table = tomllib.loads("\n".join(file.read_text() for file in sorted(lists.glob("*.toml"))))
-    return {
-        name: Bug(bug["rule"], [Edit(*edit) for edit in bug["edits"]], bug.get("scenario"),
-                  bug.get("simulate", "").split())
-        for name, bug in table.items()
-    }
+def read_bugs() -> dict[str, Bug]:
+    table = tomllib.loads("\n".join(file.read_text() for file in sorted(HERE.glob("bugs/*.toml"))))
+    return {name: Bug(**bug) for name, bug in table.items()}
 
 
-def plant(bugs: dict[str, Bug], folder: Path) -> None:
-    """An edit that no longer applies is left out here, and fails its bug's test."""
-    for file in {edit.file for bug in bugs.values() for edit in bug.edits}:
-        text = (SOURCES / file).read_text()
-        for name, bug in bugs.items():
-            for edit in bug.edits:
-                if edit.file == file and edit.applies():
-                    text = edit.apply(name, text)
-        copy, text = folder / file, f'#include "planted.h"\n{text}'
-        if not copy.exists() or copy.read_text() != text:  # A copy that is left alone is not compiled again.
-            copy.parent.mkdir(parents=True, exist_ok=True)
-            copy.write_text(text)
+def disagreements(bugs: dict[str, Bug], folders: list[Path]) -> Iterator[str]:
+    """Compares the list with the marks in the folders that are built with the bugs."""
+    marked = set()
+    for file in sorted(file for folder in folders for file in folder.iterdir() if file.is_file()):
+        for name in re.findall(r'\bplanted\(\s*"([^"]*)"', file.read_text()):
+            marked.add(name)
+            if name not in bugs:
+                yield f"{file} has the mark {name}, which no file of {HERE / 'bugs'} lists"
+            if file.suffix != ".cpp":
+                yield f"{file} has the mark {name}; both builds share the headers, so move it to a .cpp file"
+    for name in sorted(bugs.keys() - marked):
+        yield f'{name} has no mark; put planted("{name}") at its rule: {bugs[name].rule}'
 
 
 def run(command: list[str], bug: str) -> subprocess.CompletedProcess[str]:
@@ -76,16 +52,13 @@ def run(command: list[str], bug: str) -> subprocess.CompletedProcess[str]:
 
 def catch(name: str, bug: Bug, programs: Path) -> str | None:
     """Says what went wrong, unless a test that passes without the bug fails with it."""
-    for edit in bug.edits:
-        if not edit.applies():
-            return f"src/{edit.file} must contain `{edit.find}` once; bring its bug up to date"
     if bug.scenario:
         command = [str(programs / "protocol_test_mutants"), f"--gtest_filter={bug.scenario}"]
         result = run(command, name)
         if result.returncode == 0:
             return f"{bug.scenario} passes although this rule is broken: {bug.rule}"
     else:
-        simulator = [str(programs / "fdsm-sim-mutants"), *bug.simulate]
+        simulator = [str(programs / "fdsm-sim-mutants"), *bug.simulate.split()]
         result = run([*simulator, "--seeds", "1..20000", "--jobs", "1", "--most-failures", "1"], name)
         seed = re.match(r"seed (\d+):", result.stdout)
         if not seed:
@@ -97,20 +70,20 @@ def catch(name: str, bug: Bug, programs: Path) -> str | None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--lists", type=Path, default=HERE / "bugs", help="the folder that lists the bugs")
-    parser.add_argument("action", choices=["names", "files", "plant", "catch"])
-    parser.add_argument("folder", nargs="?", type=Path, help="for the copies, or of the built programs")
-    parser.add_argument("bug", nargs="?")
+    actions = parser.add_subparsers(dest="action", required=True)
+    actions.add_parser("names")
+    actions.add_parser("agree").add_argument("folders", nargs="+", type=Path)
+    catching = actions.add_parser("catch")
+    catching.add_argument("programs", type=Path, help="the folder of the built programs")
+    catching.add_argument("bug")
     arguments = parser.parse_args()
-    bugs = read_bugs(arguments.lists)
+    bugs = read_bugs()
     if arguments.action == "names":
         print(*bugs, sep=";", end="")
-    elif arguments.action == "files":
-        print(*sorted({edit.file for bug in bugs.values() for edit in bug.edits}), sep=";", end="")
-    elif arguments.action == "plant":
-        plant(bugs, arguments.folder)
+    elif arguments.action == "agree":
+        sys.exit("\n".join(disagreements(bugs, arguments.folders)) or None)
     else:
-        sys.exit(catch(arguments.bug, bugs[arguments.bug], arguments.folder))
+        sys.exit(catch(arguments.bug, bugs[arguments.bug], arguments.programs))
 
 
 if __name__ == "__main__":

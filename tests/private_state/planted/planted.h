@@ -1,4 +1,4 @@
-// Included in the patched copies of the core, which hold every planted bug at once.
+// Included in the patched copies of the library, which hold every planted bug at once.
 #pragma once
 
 #include <cstdlib>
