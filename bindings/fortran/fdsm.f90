@@ -9,6 +9,7 @@ module fdsm
 
   public :: fdsm_block, fdsm_tile, fdsm_message, FDSM_PAGE_SIZE, FDSM_SPLIT, FDSM_SUM, FDSM_MIN, FDSM_MAX
   public :: FDSM_OK, FDSM_INVALID, FDSM_UNAVAILABLE, FDSM_UNKNOWN, FDSM_FENCED, FDSM_HOLDER_DIED, FDSM_NOT_FOUND
+  public :: fdsm_flush_units  ! For the library.
 
   ! An attachment to this host's node. Its components are set by attach.
   type :: fdsm_block
@@ -392,6 +393,7 @@ contains
   include 'each_type.inc'
   include 'packing.inc'
   include 'private_state.inc'
+  include 'units.inc'
   include 'variables.inc'
 
   logical function open_tile(dsm, name, element, dimensions, tile, shape, halo, parts, periodic, corners, stat)

@@ -8,6 +8,7 @@ import os
 from collections.abc import Callable
 from ctypes import c_void_p
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, NoReturn
 from weakref import WeakValueDictionary
 
@@ -15,13 +16,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._arguments import text
-from ._callbacks import Callbacks, raising_theirs
+from ._callbacks import Callbacks, LastFlush, raising_theirs
 from ._errors import check
 from ._interrupts import call_interruptibly
 from ._kept_files import KeptFiles
 from ._library import c
 from ._protected import Protected
-from ._tables import TableFlush
+from ._tables import flush_tables
+
+
+def _flush_buffers(files: KeptFiles) -> None:
+    flush_tables()
+    if not files.paths:  # Otherwise the C library asks for that next.
+        files.flush()
 
 
 class Attachment:
@@ -35,7 +42,7 @@ class Attachment:
         self.protected = Protected()
         self.kept_files = KeptFiles()
         self.flush_kept_files = self.callbacks.for_c(self.kept_files.flush, is_own=True)
-        self.table_flush = TableFlush()
+        self.last_flush = LastFlush(partial(_flush_buffers, self.kept_files))
 
     def __del__(self, getpid: Callable[[], int] = os.getpid, library: ctypes.CDLL = c) -> None:
         # The defaults outlive this module at exit. A forked child does not own its parent's attachment.
@@ -53,7 +60,7 @@ class Attachment:
         check(call_interruptibly(function, self.handle, arguments))
 
     def checkpoint(self, function: Callable[..., int], step: int) -> None:
-        self.table_flush.join(self.callbacks)
+        self.last_flush.join(self.callbacks)
         with raising_theirs():
             self.call(function, step)
 

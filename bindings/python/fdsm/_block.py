@@ -342,12 +342,12 @@ class Block:
         self._open.call(c.fdsm_checkpoint_wait)
 
     def before_checkpoint(self, function: Callable[[], object]) -> None:
-        """Each checkpoint begins with `function`, such as a file's flush, and raises what that raises."""
+        """Each checkpoint begins with `function`, and raises what that raises."""
         if not callable(function):
             raise Invalid(f"before_checkpoint takes a function, not {type(function).__name__}")
         self._open.callbacks.add(function, is_own=False)
         self._open.protected.check_after(self._open.callbacks)
-        self._open.table_flush.give_way()
+        self._open.last_flush.give_way()
 
     def protect(self, name: str, data: NDArray[Any] | bytearray | memoryview) -> None:
         """Makes a private array, or any writable buffer, a part of this rank's checkpoints.

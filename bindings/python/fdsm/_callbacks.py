@@ -70,6 +70,23 @@ class Callbacks:
         self._functions.clear()
 
 
+class LastFlush:
+    """Comes after the program's functions, which may write."""
+
+    def __init__(self, flush: Callable[[], None]) -> None:
+        self._flush = flush
+        self._turn: object = None
+
+    def give_way(self) -> None:
+        self._turn = None
+
+    def join(self, callbacks: Callbacks) -> None:
+        if self._turn is None:
+            turn = object()
+            callbacks.add(lambda: self._flush() if self._turn in (turn, None) else None, is_own=True)
+            self._turn = turn
+
+
 @contextlib.contextmanager
 def raising_theirs() -> Iterator[None]:
     """For a call that runs them."""

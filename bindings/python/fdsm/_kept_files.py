@@ -1,11 +1,13 @@
-"""The buffers of kept files. The C library cannot see those of Python's file objects."""
+"""The buffers of Python's file objects, which the C library cannot see."""
 
 import contextlib
+import fcntl
 import gc
 import io
 import itertools
 import operator
 import os
+import stat
 import sys
 import threading
 import traceback
@@ -31,6 +33,15 @@ def _inode(file: int | bytes) -> _Inode | None:
     return status.st_dev, status.st_ino
 
 
+def _is_output(descriptor: int) -> bool:
+    """A named file that may be written. The C library flushes the standard streams."""
+    with contextlib.suppress(OSError):
+        status = os.fstat(descriptor)
+        is_named = descriptor > 2 and stat.S_ISREG(status.st_mode) and status.st_nlink != 0
+        return is_named and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY
+    return False
+
+
 def _descriptor(stream: io.IOBase) -> int:
     with contextlib.suppress(OSError, ValueError, AttributeError):
         return stream.fileno()
@@ -41,6 +52,10 @@ def _classes(**names: str) -> tuple[type, ...]:
     """Those whose modules the program has imported."""
     found = (getattr(sys.modules.get(module), name, None) for module, name in names.items())
     return tuple(kind for kind in found if kind is not None)
+
+
+def _compressors() -> tuple[type, ...]:
+    return _classes(gzip="GzipFile", **_WITHOUT_FLUSH, **_ZSTD)
 
 
 def tracked(is_wanted: Callable[[type], bool]) -> Iterator[Any]:
@@ -56,9 +71,14 @@ def tracked(is_wanted: Callable[[type], bool]) -> Iterator[Any]:
 
 def _file_objects(things: list[Any]) -> Iterator[io.IOBase]:
     """Asking any other kind of stream for its descriptor may have effects."""
-    compressors = _classes(gzip="GzipFile", **_WITHOUT_FLUSH, **_ZSTD)
-    kinds = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, *compressors
+    kinds = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, *_compressors()
     return (thing for thing in things if _is_stream(type(thing)) and issubclass(type(thing), kinds))
+
+
+def _is_writable(stream: io.IOBase) -> bool:
+    with contextlib.suppress(ValueError):  # Another thread has just closed it.
+        return stream.writable()
+    return False
 
 
 def _layers(stream: object) -> int:
@@ -108,24 +128,41 @@ class KeptFiles:
         self._stream_starts: WeakKeyDictionary[io.IOBase, int] = WeakKeyDictionary()
 
     def flush(self) -> None:
-        """Finds the file objects that are open on those paths, however the program came by them."""
+        """Finds the file objects that are open on any file, however the program came by them."""
         inodes = self._last_inodes | {_inode(path): path for path in list(self.paths)}
-        descriptors = map(int, os.listdir("/proc/self/fd"))
+        descriptors = list(map(int, os.listdir("/proc/self/fd")))
         paths = {fd: inodes[inode] for fd in descriptors if (inode := _inode(fd)) and inode in inodes}
         self._last_inodes = {_inode(fd): path for fd, path in paths.items()}  # One may be rotated.
-        if not paths:
+        others = set(filter(_is_output, descriptors))
+        if not paths and not others:
             return
         # A new wrapper may be put round an old file at any time. The slower search is not needed for that.
         frozen = gc.get_freeze_count()
         things = list(tracked(_is_stream)) if frozen == self._frozen else _within_reach()
         self._streams.update(_file_objects(things))
         self._frozen = frozen
-        streams = [one for one in list(self._streams) if _descriptor(one) in paths and one.writable()]
+        streams = list(filter(_is_writable, list(self._streams)))
+        # Only a restore can make a compressed file fit to go on, so there is no use in touching any other.
+        others -= {_descriptor(one) for one in streams if isinstance(one, _compressors())}
+        streams = [one for one in streams if _descriptor(one) in paths or _descriptor(one) in others]
         for stream in sorted(streams, key=_layers, reverse=True):
             if isinstance(stream, _classes(**_WITHOUT_FLUSH)):
                 if stream.tell() != self._stream_starts.get(stream, 0):
                     _begin_stream(stream, paths[stream.fileno()])
                 self._stream_starts[stream] = stream.tell()
-            stream.flush()
+            try:
+                stream.flush()
+            except ValueError:
+                if _is_writable(stream):
+                    raise
             if isinstance(stream, _classes(**_ZSTD)):
                 _end_frame(stream)
+
+
+def _flush_before_fork() -> None:
+    """Or a child's checkpoint would write what its parent writes again."""
+    with contextlib.suppress(OSError, RuntimeError):  # A checkpoint will meet that too.
+        KeptFiles().flush()
+
+
+os.register_at_fork(before=_flush_before_fork)

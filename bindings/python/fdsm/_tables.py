@@ -7,7 +7,6 @@ import threading
 from functools import partial
 from typing import Any
 
-from ._callbacks import Callbacks
 from ._errors import Invalid
 from ._interrupts import WATCHER
 from ._kept_files import tracked
@@ -35,23 +34,7 @@ def _may_flush(table: Any) -> bool:
     )
 
 
-class TableFlush:
-    """Comes after the program's functions, which may append rows."""
-
-    def __init__(self) -> None:
-        self._turn: object = None
-
-    def give_way(self) -> None:
-        self._turn = None
-
-    def join(self, callbacks: Callbacks) -> None:
-        if self._turn is None and "tables.file" in sys.modules:
-            turn = object()
-            callbacks.add(lambda: _flush_tables() if self._turn in (turn, None) else None, is_own=True)
-            self._turn = turn
-
-
-def _flush_tables() -> None:
+def flush_tables() -> None:
     if all(file.mode == "r" for file in _files()):
         return
     tables = sys.modules["tables"]

@@ -12,6 +12,7 @@
 
 #include "client/guard/thread_list.h"
 #include "client/interpose/loaded_object.h"
+#include "client/output/cxx_files.h"
 #include "client/output/gates.h"
 #include "client/output/kept_paths.h"
 #include "client/output/rewritten_files.h"
@@ -41,6 +42,7 @@ asm(R"(.pushsection .data.rel.ro, "aw"
        .irp name, _gfortran_st_write, _gfortran_st_inquire, _gfortran_st_flush, _gfortran_flush_i4, _gfortran_fnum_i4
          .weak \name; .quad \name
        .endr
+       .weak fdsm_flush_units; .quad fdsm_flush_units
        .popsection)");
 
 namespace fdsm::flushing {
@@ -56,7 +58,7 @@ constexpr std::array formats{Kind{"nc_sync", netcdf_files}, Kind{"ncmpi_inq_file
                              Kind{"H5Fstart_swmr_write", hdf5_files}};
 constexpr Kind fortran{"_gfortran_st_write", fortran_units};
 constexpr std::array streams{Kind{"PySys_GetObject", python_streams}, fortran,
-                             Kind{"_ZNSo5flushEv", cxx_streams}};
+                             Kind{"fdsm_flush_units", foreign_units}, Kind{"_ZNSo5flushEv", cxx_streams}};
 
 /// A search by name would miss those that were loaded with RTLD_LOCAL, and a package's own copy.
 std::vector<Runtime> runtimes_of(const Kind& kind) {
@@ -90,6 +92,7 @@ struct Found {
 
 Found find_runtimes(int loads) {
   Found found{loads, flushes_of(streams), flushes_of(formats)};
+  found.of_streams.emplace_back([](std::size_t) { return cxx_files::flush_all(); });
   found.of_streams.emplace_back([](std::size_t) { return flush_c_files(); });
   found.of_all = found.of_formats;
   std::ranges::copy(found.of_streams, std::back_inserter(found.of_all));

@@ -25,6 +25,8 @@ namespace fdsm::flushing {
 [[nodiscard]] Result<> flush_streams();
 /// Makes the process's writers of a file go on from its new end, with no failure in mind. Flush first.
 [[nodiscard]] Result<> return_to_end(KeptPath& file);
+/// Whether the program has the Fortran binding from a compiler other than gfortran.
+[[nodiscard]] bool has_foreign_units();
 /// A flush waits only for those calls of other threads that began after this, or after an earlier flush.
 void watch_runtimes();
 
@@ -73,6 +75,7 @@ class Runtime {
 [[nodiscard]] Flush hdf5_files(Runtime runtime);
 [[nodiscard]] Flush python_streams(Runtime runtime);
 [[nodiscard]] Flush fortran_units(Runtime runtime);
+[[nodiscard]] Flush foreign_units(Runtime runtime);
 [[nodiscard]] Flush cxx_streams(Runtime runtime);
 [[nodiscard]] Result<> flush_c_files();
 

@@ -1,4 +1,4 @@
-// The units of libgfortran.
+// The units of libgfortran, and through the binding those of any other runtime.
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -7,6 +7,9 @@
 #include <set>
 
 #include "client/guard/thread_list.h"
+#include "client/interpose/interposed.h"
+#include "client/interpose/loaded_object.h"
+#include "client/output/file_bytes.h"
 #include "client/output/fortran_runtime.h"
 #include "client/output/kept_paths.h"
 
@@ -84,7 +87,35 @@ Result<> flush_units(const FortranRuntime& runtime) {
   return is_whole || !result ? result : refuse_partial_runtime(0);
 }
 
+using FlushUnits = int(const char* paths, std::size_t bytes);
+
+Result<> flush_through_binding(FlushUnits* flush) {
+  const auto descriptors = open_descriptors();
+  FDSM_TRY(descriptors);
+  std::error_code ignored;
+  const std::filesystem::path here = std::filesystem::current_path(ignored);
+  std::string paths;
+  for (const int descriptor : *descriptors) {
+    const std::filesystem::path path = path_behind(descriptor);
+    paths.append(path).append(1, '\0').append(path.lexically_proximate(here)).append(1, '\0');
+  }
+  errno = 0;
+  return flush(paths.data(), paths.size()) == 0 ? Result<>{}
+                                                : outcome_for("a Fortran unit", errno != 0 ? errno : EIO);
+}
+
 }  // namespace
+
+bool has_foreign_units() {
+  auto* const flush = at<FlushUnits>(word(first_definition("fdsm_flush_units")));
+  return flush != nullptr && flush("", 0) == 0;
+}
+
+Flush foreign_units(Runtime runtime) {
+  auto* const flush = runtime.find<FlushUnits>("fdsm_flush_units");
+  const bool is_foreign = flush("", 0) == 0;
+  return [=](std::size_t) { return is_foreign ? flush_through_binding(flush) : Result<>{}; };
+}
 
 Flush fortran_units(Runtime runtime) {
   const FortranRuntime fortran{runtime};

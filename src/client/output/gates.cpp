@@ -7,6 +7,7 @@
 #include <atomic>
 #include <bit>
 #include <climits>
+#include <ranges>
 #include <string>
 #include <thread>
 
@@ -14,6 +15,7 @@
 #include "client/guard/thread_list.h"
 #include "client/interpose/interposed.h"
 #include "client/interpose/loaded_object.h"
+#include "client/output/cxx_files.h"
 #include "client/output/library_files.h"
 #include "client/output/pnetcdf_requests.h"
 #include "client/output/rewritten_files.h"
@@ -39,6 +41,9 @@ enum class Role : std::uint8_t {
   tidies_hdf5,
   drops_hdf5_id,
   unsynchronises_streams,
+  opens_stream,
+  closes_stream,
+  moves_stream,
 };
 
 struct Gate {
@@ -55,6 +60,18 @@ constexpr std::size_t gate_bytes = 32;
 constexpr pthread_rwlock_t all_open = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
 constinit pthread_rwlock_t passage = all_open;
 constinit thread_local unsigned depth = 0;
+
+// Of libstdc++: __basic_file's open and close, and the moves and swap of basic_filebuf.
+constexpr std::array stream_calls{"_ZNSt12__basic_fileIcE4open",
+                                  "_ZNSt12__basic_fileIcE5close",
+                                  "_ZNSt13basic_filebufIcSt11char_traitsIcEEC1EO",
+                                  "_ZNSt13basic_filebufIwSt11char_traitsIwEEC1EO",
+                                  "_ZNSt13basic_filebufIcSt11char_traitsIcEEC2EO",
+                                  "_ZNSt13basic_filebufIwSt11char_traitsIwEEC2EO",
+                                  "_ZNSt13basic_filebufIcSt11char_traitsIcEEaSEO",
+                                  "_ZNSt13basic_filebufIwSt11char_traitsIwEEaSEO",
+                                  "_ZNSt13basic_filebufIcSt11char_traitsIcEE4swap",
+                                  "_ZNSt13basic_filebufIwSt11char_traitsIwEE4swap"};
 
 Role role_of(std::string_view name) {
   if (name == "H5Fopen") return Role::opens_hdf5;
@@ -86,6 +103,9 @@ Role role_of(std::string_view name) {
                                                         {"H5Gflush", Role::tidies_hdf5},
                                                         {"H5Oflush", Role::tidies_hdf5},
                                                         {"H5Dwrite_multi", Role::other},
+                                                        {stream_calls[0], Role::opens_stream},
+                                                        {stream_calls[1], Role::closes_stream},
+                                                        {"_ZNSt13basic_filebuf", Role::moves_stream},
                                                         {"_Z", Role::unsynchronises_streams}});
   for (const auto& [prefix, role] : roles) {
     if (name.starts_with(prefix)) return role;
@@ -139,6 +159,9 @@ long note_call(const Gate& gate, long first) {
     case Role::opens_netcdf:
     case Role::awaits_requests:
     case Role::cancels_requests:
+    case Role::opens_stream:
+    case Role::closes_stream:
+    case Role::moves_stream:
       return first;
     case Role::posts_request:
       return pnetcdf_requests::note_request(file), first;
@@ -211,6 +234,10 @@ extern "C" {
     long a, long b, long c, long d, long e, long f, const Stacked rest, double x, double y, double z,
     double address) {
   const Gate& gate = *at<Gate>(std::bit_cast<std::uintptr_t>(address));
+  // No flush waits for these, since the opening of a pipe may block.
+  if (gate.role == Role::opens_stream) return cxx_files::open(gate.function, a, b, c, d);
+  if (gate.role == Role::closes_stream) return cxx_files::close(gate.function, a);
+  if (gate.role == Role::moves_stream) return cxx_files::move(gate.function, a, b);
   enter(::pthread_rwlock_rdlock);
   const AtExit passed{[] { leave(); }};
   if (const auto hdf5 = reopener(gate, b))
@@ -287,6 +314,16 @@ void set_up_for(const LoadedObject& caller, const LoadedObject& library, std::st
   }
 }
 
+void follow_streams(const LoadedObject& library) {
+  any_loaded_object([&](const LoadedObject& caller) {
+    // The opening comes last, so that no stream is listed whose end could be missed.
+    if (caller.base() == library.base() || caller.needs(library)) {
+      for (const char* call : stream_calls | std::views::reverse) set_up_for(caller, library, call);
+    }
+    return false;
+  });
+}
+
 [[maybe_unused]] const bool stand_from_the_start = [] {
   is_forked = has_forked_without_exec();
   set_up();
@@ -323,6 +360,7 @@ void set_up() {
         return false;
       });
     }
+    if (library.function("_ZNSt12__basic_fileIcE5closeEv") != nullptr) follow_streams(library);
     return false;
   });
   loads_seen = loads;
