@@ -13,11 +13,17 @@ bool has_taken(pthread_mutex_t& mutex, int code) {
   return (code == EOWNERDEAD ? ::pthread_mutex_consistent(&mutex) : code) == 0;
 }
 
-Result<> end_undo_of(const std::filesystem::path& path) {
+Result<> end_undo_of(const std::filesystem::path& path, bool is_for_good) {
   const Fd file{::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
   if (file && ::fdatasync(file.get()) != 0 && errno != EINVAL)
     return fail_errno("cannot sync " + path.string());
   const auto undo = path.parent_path() / ("." + path.filename().string() + UndoList::ending);
+  if (file && !is_for_good &&
+      UndoList::is_abandoned(Fd{::open(undo.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)}.get())) {
+    return fail("a process has ended with " + path.string() +
+                " open and changed, so it may be half written; have that process close it. To take the file "
+                "back to its last flush, open it for writing, or go on from the last checkpoint");
+  }
   if ((::unlink(undo.c_str()) != 0 && errno != ENOENT) || !sync_name(undo))
     return fail_errno("cannot remove " + undo.string());
   return {};
@@ -28,6 +34,13 @@ Result<> end_undo_of(const std::filesystem::path& path) {
 void UndoList::Entry::lock() { has_taken(mutex, ::pthread_mutex_lock(&mutex)); }
 bool UndoList::Entry::try_lock() { return has_taken(mutex, ::pthread_mutex_trylock(&mutex)); }
 void UndoList::Entry::unlock() { ::pthread_mutex_unlock(&mutex); }
+
+bool UndoList::is_abandoned(int undo) {
+  struct flock writer{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = 0, .l_len = 1, .l_pid = 0};
+  struct stat status{};
+  return ::fcntl(undo, F_OFD_GETLK, &writer) == 0 && writer.l_type == F_UNLCK &&
+         ::fstat(undo, &status) == 0 && status.st_size != 0 && status.st_nlink != 0;
+}
 
 void UndoList::set_up() {
   static_assert(most_ranks == Channel::max_ranks);
@@ -90,7 +103,7 @@ Result<> UndoList::end_others(Rank rank, std::uint64_t process) {
     if (!is_others(index, rank, process)) continue;
     const std::lock_guard lock{entries_[index]};
     if (!is_others(index, rank, process)) continue;
-    FDSM_TRY(end_undo_of(paths_[index].data()));
+    FDSM_TRY(end_undo_of(paths_[index].data(), process == 0));
     entries_[index].id = 0;
   }
   return {};

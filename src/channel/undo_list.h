@@ -35,6 +35,9 @@ class UndoList {
 
   static constexpr const char* ending = ".fdsm-undo";
 
+  /// Whether that undo file has bytes to put back, and is known to have lost its writer, who locks its first.
+  [[nodiscard]] static bool is_abandoned(int undo);
+
   /// For memory that is all zeros.
   void set_up();
 
@@ -50,9 +53,9 @@ class UndoList {
                                             const std::filesystem::path& file);
   [[nodiscard]] bool has_others(Rank rank, std::uint64_t process) const;
   /// Syncs the files of the rank's other processes as they are, and removes their undo files. It waits for
-  /// flushes that are under way.
+  /// flushes that are under way. It fails for one that is abandoned, since its file may be half written.
   [[nodiscard]] Result<> end_others(Rank rank, std::uint64_t process);
-  /// Likewise all, and for good, since the rank has ended well.
+  /// Likewise all, even those, and for good, since the rank has ended well.
   [[nodiscard]] Result<> finish(Rank rank);
 
  private:

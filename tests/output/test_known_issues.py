@@ -119,20 +119,6 @@ class KnownIssues(ModelTest):
         with known_issue("hdf5-killed-in-a-write"):
             self.assertIn("it has 7", output)
 
-    def test_an_hdf5_file_bears_a_workers_kill_that_a_checkpoint_follows(self):
-        output = self.job(python("""
-            import h5py
-            if block.restore() == 0:
-                h5py.File("out", "w")["saved"] = [7] * 99999; block.checkpoint(1)
-                if os.fork() == 0:
-                    file = h5py.File("out", "a"); del file["saved"]
-                    file["in its place"] = [8] * 99999; os.kill(os.getpid(), 9)
-                os.wait(), block.checkpoint(2), die_once()
-            print("it has", h5py.File("out", "a")["saved"][50000])
-            """))
-        with known_issue("hdf5-killed-in-a-write"):
-            self.assertIn("it has 7", output)
-
     def test_outside_a_job_an_hdf5_file_of_the_latest_format_opens_after_a_kill(self):
         model = python("""
             import h5py

@@ -259,6 +259,28 @@ class TornWrites(ModelTest):
             """))
         self.assertIn("it has 7", output)
 
+    def test_no_checkpoint_follows_a_workers_kill_until_its_file_is_mended(self):
+        code = """
+            import h5py
+            if block.restore() == 0:
+                h5py.File("out/x", "w")["saved"] = [7] * 99999; block.checkpoint(1)
+                if os.fork() == 0:
+                    file = h5py.File("out/x", "a"); del file["saved"]
+                    file["in its place"] = [8] * 99999; os.kill(os.getpid(), 9)
+                os.wait()
+                try:
+                    block.checkpoint(2)
+                except fdsm.Invalid as refusal:
+                    print(refusal, flush=True)
+                NEXT, die_once()
+            print("it has", h5py.File("out/x", "a")["saved"][50000], "at step", block.restore())
+            """
+        for following, step in ("None", 1), ("h5py.File('out/x', 'a').close(), block.checkpoint(2)", 2):
+            self.remove("died")
+            output = self.job(python(code.replace("NEXT", following)), "--fresh")
+            self.assertIn("out/x open and changed", output)
+            self.assertIn(f"it has 7 at step {step}", output)
+
     def test_a_ranks_hdf5_file_does_not_go_back_past_another_programs_checkpoint(self):
         output = self.job(python("""
             import h5py, subprocess

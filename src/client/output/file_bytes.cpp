@@ -8,6 +8,8 @@
 #include <cstdio>
 #include <tuple>
 
+#include "system/files.h"
+
 namespace fdsm {
 
 std::filesystem::path beside(const std::filesystem::path& path, const char* ending) {
@@ -35,6 +37,11 @@ std::filesystem::path path_behind(int descriptor) {
 }
 
 std::uint64_t digest_of_path(std::string_view path) { return XXH3_64bits(path.data(), path.size()); }
+
+std::uint64_t this_boot() {
+  static const std::uint64_t boot = digest_of_path(read_file("/proc/sys/kernel/random/boot_id").value_or(""));
+  return boot;
+}
 
 struct stat status_behind(int descriptor) {
   struct stat status{};

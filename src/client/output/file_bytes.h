@@ -25,6 +25,9 @@ using PathRoom = std::array<char, PATH_MAX>;
 [[nodiscard]] std::string_view path_behind(int descriptor, PathRoom& room);
 [[nodiscard]] std::uint64_t digest_of_path(std::string_view path);
 
+/// Tells this start of this machine's kernel from all others.
+[[nodiscard]] std::uint64_t this_boot();
+
 /// As far as it can be read.
 void for_each_in(const std::filesystem::path& folder, const auto& visit) {
   std::error_code error;

@@ -1,11 +1,14 @@
 #include "client/output/rewritten_files.h"
 
+#include <sys/file.h>
+
 #include <mutex>
 
 #include "client/connection/file_mark.h"
 #include "client/connection/process.h"
 #include "client/interpose/interposed.h"
 #include "client/output/file_bytes.h"
+#include "client/output/hdf5_locks.h"
 #include "client/output/library_files.h"
 #include "client/output/lone_checkpoint.h"
 #include "client/output/shared_hdf5_files.h"
@@ -240,6 +243,12 @@ int close_file(int descriptor) {
   return settled ? closed : fail_call(settled.error());
 }
 
+int lock_file(int descriptor, int how) {
+  const bool is_librarys =
+      (how & (LOCK_NB | LOCK_UN)) != 0 && (slot_of(descriptor) != nullptr || is_hdf5(descriptor));
+  return is_librarys ? hdf5_locks::lock(descriptor, how) : ::flock(descriptor, how);
+}
+
 void follow(int descriptor, const char* path, std::optional<Format> format, bool is_empty) {
   Slot& slot = take_slot();
   const std::lock_guard lock{slot.mutex};
@@ -305,6 +314,7 @@ void watch(const LoadedObject& object) {
                             {"pwrite64", word(pwrite_file)},
                             {"ftruncate", word(truncate_file)},
                             {"ftruncate64", word(truncate_file)},
+                            {"flock", word(lock_file)},
                             {"close", word(close_file)}});
 }
 

@@ -9,6 +9,7 @@
 
 #include "channel/undo_list.h"
 #include "client/connection/process.h"
+#include "client/output/hdf5_locks.h"
 #include "client/output/library_files.h"
 #include "client/output/lone_checkpoint.h"
 #include "job/participant.h"
@@ -28,7 +29,7 @@ constexpr std::int64_t nanoseconds_to_write = 1'000'000'000;
 
 std::int64_t nanoseconds_of(const timespec& time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; }
 
-/// Each locks one byte. On a file system with no locks, both always succeed.
+/// Each locks one byte, as UndoList knows. On a file system with no locks, both always succeed.
 enum class Holder : std::uint8_t { writer, mender };
 bool lock(const Fd& file, Holder holder, short type) {
   struct flock byte{.l_type = type, .l_whence = SEEK_SET, .l_start = raw(holder), .l_len = 1, .l_pid = 0};
@@ -81,6 +82,7 @@ void UndoFile::start_from(std::uint64_t length) {
   const job::Ticket ticket = job::Ticket::from_environment().value_or(job::Ticket{});
   head_.cluster = ticket.cluster;
   head_.lineage = lineage;
+  head_.boot = this_boot();
   head_.attempt = ticket.attempt;
   head_.length = head_.length_before = head_.length_after = length;
   head_.whole_at = nanoseconds_of(status_behind(descriptor_).st_mtim);
@@ -227,12 +229,43 @@ bool UndoFile::is_as_left(const Pieces& pieces) const {
   // HDF5's tools cut off what has not been flushed.
   if (length != head_.length && (length < least || length > most)) return false;
   return std::ranges::all_of(head_.witnesses, [&](const Piece& one) {
-    const auto overlaps = [&](const Piece& saved) {
-      return saved.at < one.at + one.bytes && one.at < saved.at + saved.bytes;
-    };
+    const auto overlaps = std::bind_front(&Piece::overlaps, one);
     return one.at + one.bytes > length || piece_at(one.at, one.bytes) == one ||
            (is_shared && std::ranges::any_of(pieces | std::views::keys, overlaps));
   });
+}
+
+// After the loss of a host, any of the writes since the file's last sync may have arrived, in any order, and
+// the head may be older than they are. Only the bytes that have no saved piece are sure to be as they were.
+Result<bool> UndoFile::has_lost_writes(const Pieces& pieces) const {
+  const std::uint64_t length = length_of(descriptor_);
+  const auto [least, most] = std::minmax(head_.length_before, head_.length_after);
+  if (length < std::min(head_.length, least)) return false;
+  bool is_known = false;
+  for (const Piece& one : head_.witnesses) {
+    if (one.bytes == 0 || one.at + one.bytes > head_.length ||
+        std::ranges::any_of(pieces | std::views::keys, std::bind_front(&Piece::overlaps, one)))
+      continue;
+    if (piece_at(one.at, one.bytes) != one) return false;
+    is_known = true;
+  }
+  // This very kernel can have lost only what a server has not taken, and one that has grown is another's
+  // work.
+  if (head_.boot == this_boot()) return is_known && most != UINT64_MAX && length < most;
+  // That cannot be told from what somebody has done to the file since, so nothing is thrown away.
+  const std::filesystem::path aside = beside(path_behind(descriptor_), ".fdsm-torn");
+  const Fd copy{::open(aside.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0600)};
+  const auto set_aside = [&](std::uint64_t at) {
+    const auto text = read_at(descriptor_, at, piece_bytes);
+    return text && write_at(copy.get(), at, *text);
+  };
+  bool is_aside = std::ranges::all_of(pieces | std::views::keys, set_aside, &Piece::at);
+  for (std::uint64_t at = head_.length; is_aside && at < length; at += piece_bytes) is_aside = set_aside(at);
+  if (!is_aside || ::fdatasync(copy.get()) != 0) return fail_errno("cannot write " + aside.string());
+  say(path_behind(descriptor_).native(),
+      " goes back to before its writer's host was lost. The bytes that it loses are at their places in ",
+      aside.native());
+  return true;
 }
 
 bool UndoFile::has_live_writer() const {
@@ -261,7 +294,7 @@ Result<> UndoFile::put_back(const std::filesystem::path& target, const Pieces& p
   // From here on the file may be anything between its two states, and a second try must still know it.
   Head head = head_;
   std::tie(head.length_before, head.length_after) =
-      std::minmax({head.length, head.length_before, head.length_after});
+      std::minmax({head.length, head.length_before, head.length_after, length_of(descriptor_)});
   head.witnesses = {};
   const Fd file{::open(target.c_str(), O_WRONLY | O_CLOEXEC)};
   if (!file || !write_at(own_.get(), 0, stored(head))) return fail_errno(what);
@@ -279,6 +312,7 @@ Result<> UndoFile::recover(int descriptor) {
   const auto ticket = job::Ticket::from_environment();
   const bool writes = (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
   if (!writes && (!ticket || ticket->attempt < 2)) return {};
+  hdf5_locks::await_earlier_writers(descriptor);
   const std::filesystem::path target = path_behind(descriptor);
   UndoFile undo{descriptor};
   if (!is_own_file(undo.path_)) return {};
@@ -293,15 +327,25 @@ Result<> UndoFile::recover(int descriptor) {
   // A lock may not cross hosts, and a lost host may still hold one. The attempt tells more.
   const bool is_of_this_job = ticket && ticket->cluster == undo.head_.cluster;
   const bool may_mend = writes || (lineage != 0 && undo.head_.lineage == lineage);
-  if (is_of_this_job ? undo.head_.attempt >= ticket->attempt : !may_mend || undo.has_live_writer()) return {};
-  if (head && head->format == Head{}.format && (length_of(descriptor) != 0 || head->length_after == 0)) {
+  const bool follows_worker = writes && undo.head_.boot == this_boot() &&
+                              undo.head_.length_after != UINT64_MAX &&
+                              UndoList::is_abandoned(undo.own_.get());
+  if (is_of_this_job ? undo.head_.attempt >= ticket->attempt && !follows_worker
+                     : !may_mend || undo.has_live_writer())
+    return {};
+  const std::string_view format = stored(undo.head_.format);
+  if (head && (format == stored(Head{}.format) || format == "fdundo2\n") &&
+      (length_of(descriptor) != 0 || head->length_after == 0)) {
     const auto pieces = undo.read_pieces();
     FDSM_TRY(pieces);
     const std::int64_t written_at = nanoseconds_of(status_behind(undo.own_.get()).st_mtim);
     const bool is_outdated =
         (head->lone_checkpoint != 0 && !lone_checkpoint::is_last(head->lone_checkpoint, written_at)) ||
         (head->only_path != 0 && head->only_path != digest_of_path(undo.path_.native()));
-    if (is_outdated || !undo.is_as_left(*pieces)) {
+    Result<bool> fits = !is_outdated && undo.is_as_left(*pieces);
+    if (!is_outdated && !*fits) fits = undo.has_lost_writes(*pieces);
+    FDSM_TRY(fits);
+    if (!*fits) {
       const std::string unused = undo.path_.string() + "-unused";
       if (pieces->empty()) return ::unlink(undo.path_.c_str()), Result<>{};
       say(target.native(),

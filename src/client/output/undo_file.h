@@ -56,11 +56,14 @@ class UndoFile {
     std::uint64_t digest = 0;
 
     [[nodiscard]] static Piece of(std::uint64_t at, std::string_view text);
+    [[nodiscard]] bool overlaps(const Piece& other) const {
+      return other.at < at + bytes && at < other.at + other.bytes;
+    }
     bool operator==(const Piece&) const = default;
   };
   /// The stored form.
   struct Head {
-    std::array<char, 8> format{'f', 'd', 'u', 'n', 'd', 'o', '2', '\n'};
+    std::array<char, 8> format{'f', 'd', 'u', 'n', 'd', 'o', '3', '\n'};
     std::uint64_t cluster = 0;  ///< These three are zero outside a job.
     std::uint64_t attempt = 0;
     std::uint64_t lineage = 0;
@@ -72,7 +75,9 @@ class UndoFile {
     std::uint64_t length_after = 0;
     std::int64_t whole_at = 0;  ///< Its time of modification then, in nanoseconds.
     /// Samples. One that is not shared has its first bytes, its last write and its last overwrite among them.
-    std::array<Piece, 8> witnesses;
+    std::array<Piece, 7> witnesses;
+    std::uint64_t boot = 0;  ///< Of the writer's machine. Format 2 has one more sample from here on.
+    std::array<std::uint64_t, 2> unused{};
   };
 
   explicit UndoFile(int descriptor) : descriptor_(descriptor), path_(path_for(descriptor)) {}
@@ -88,6 +93,8 @@ class UndoFile {
   using Pieces = std::vector<std::pair<Piece, std::uint64_t>>;
   [[nodiscard]] Result<Pieces> read_pieces() const;
   [[nodiscard]] bool is_as_left(const Pieces& pieces) const;
+  /// For one that is not as its writer left it. If in doubt, it sets aside what put_back() will take away.
+  [[nodiscard]] Result<bool> has_lost_writes(const Pieces& pieces) const;
   [[nodiscard]] bool has_live_writer() const;
   [[nodiscard]] Result<> put_back(const std::filesystem::path& target, const Pieces& pieces) const;
 
