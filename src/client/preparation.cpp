@@ -3,6 +3,7 @@
 #include "arrays/connected.h"
 #include "client/attachment.h"
 #include "client/output/flushing.h"
+#include "client/output/sole_appender.h"
 
 namespace fdsm {
 namespace {
@@ -124,6 +125,7 @@ int fdsm_keep_stream(fdsm_t* dsm, const char* path, int (*flush)(void*), void* s
     if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
     auto file = KeptFile::at(path);
     if (!file) return arrays::report(file.error());
+    if (const auto sole = check_sole_appender(self, file->path()); !sole) return arrays::report(sole.error());
     const Callback callback{flush, stream};
     if (const Result<> flushed = flush != nullptr ? run(callback, "fdsm_keep_stream") : Result<>{}; !flushed)
       return fail(Outcome::invalid, flushed.error().message);

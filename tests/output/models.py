@@ -6,7 +6,7 @@ import textwrap
 from user import BUILD, FDSM, SOURCE, attempt, cluster, run
 
 sys.path.append(str(SOURCE / "tests" / "launch"))
-from jobs import JobTest  # noqa: E402
+from jobs import HostsTest, JobTest  # noqa: E402, F401
 
 HERE = SOURCE / "tests" / "output"
 PYTHON_HEAD = """
