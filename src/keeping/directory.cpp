@@ -12,11 +12,6 @@ std::span<const Host> founders_in(const Context& context) {
   return {context.hosts.data(), context.settings.founders};
 }
 
-struct Move {
-  Crowding change;
-  std::size_t seat = 0;
-};
-
 /// The pairs that `host` makes with the other four if it has that seat.
 Crowding crowding_in(std::size_t seat, const Host& host, std::span<const Host> seated) {
   return crowding(host, seated) - crowding(host, seated[seat]);
@@ -45,6 +40,15 @@ void Directory::follow_hosts() {
   homes_.clear();
 }
 
+Directory::Move Directory::move_of(ShardId shard, std::size_t seat, NodeId node) const {
+  const std::array<Host, keeper_count> seated = keepers(shard);
+  Seats after = view(shard).seats;
+  after[seat].node = node;
+  return {{crowding_in(seat, context_.host(node), seated) - crowding_in(seat, seated[seat], seated),
+           groups_.closeness(after) - groups_.closeness(view(shard).seats)},
+          seat};
+}
+
 bool Directory::has_room(ShardId shard, std::size_t seat, const Host& host) const {
   return planted("seats-crowd-a-machine") ||
          std::cmp_less(crowding_in(seat, host, keepers(shard)).on_machines, seats_a_machine_);
@@ -66,7 +70,7 @@ std::array<Host, keeper_count> Directory::keepers(ShardId shard) const {
 
 template <class Rank>
 std::vector<Replacement> Directory::ranked(ShardId shard, Rank rank) const {
-  std::vector<std::tuple<Crowding, std::size_t, std::uint64_t, NodeId, std::size_t>> order;
+  std::vector<std::tuple<Change, std::size_t, std::uint64_t, NodeId, std::size_t>> order;
   const std::size_t group = groups_.group_of(shard, view(shard).writer);
   const std::vector<NodeId>& own = home(shard, view(shard).writer);
   for (std::size_t index = 0; index < context_.hosts.size(); ++index) {
@@ -77,7 +81,7 @@ std::vector<Replacement> Directory::ranked(ShardId shard, Rank rank) const {
         std::ranges::count(own, node) != 0
             ? 0
             : 1 + (groups_.group_of(node) + groups_.count() - group) % groups_.count();
-    if (const std::optional<Move> move = rank(host); move && has_room(shard, move->seat, host))
+    if (const std::optional<Move> move = rank(node); move && has_room(shard, move->seat, host))
       order.emplace_back(move->change, distance, rendezvous(shard, node), node, move->seat);
   }
   std::ranges::sort(order);
@@ -88,29 +92,29 @@ std::vector<Replacement> Directory::ranked(ShardId shard, Rank rank) const {
 }
 
 std::vector<NodeId> Directory::candidates(ShardId shard, std::size_t seat) const {
-  const std::array<Host, keeper_count> seated = keepers(shard);
   std::vector<NodeId> nodes;
-  const auto rank = [&](const Host& host) { return Move{crowding_in(seat, host, seated), seat}; };
+  const auto rank = [&](NodeId node) { return move_of(shard, seat, node); };
   for (const Replacement& change : ranked(shard, rank)) nodes.push_back(change.by);
   return nodes;
 }
 
 std::vector<Replacement> Directory::spreadings(ShardId shard) const {
-  const std::array<Host, keeper_count> seated = keepers(shard);
-  if (crowding(seated) <= least_crowding_) return {};
-  // The latest to come goes first, so that a host that is back gets its own seat again.
   const Seats& seats = view(shard).seats;
-  std::vector<Move> leavers;
+  if (crowding(keepers(shard)) <= least_crowding_ && groups_.closeness(seats) == 0) return {};
+  std::vector<std::size_t> leavers;
   for (std::size_t seat = keeper_count; seat-- > 0;) {
-    if (seats[seat].node != view(shard).steward.node)
-      leavers.push_back({crowding_in(seat, seated[seat], seated), seat});
+    if (seats[seat].node != view(shard).steward.node) leavers.push_back(seat);
   }
-  std::ranges::stable_sort(leavers, std::greater{}, [&](const Move& move) { return seats[move.seat].since; });
-  return ranked(shard, [&](const Host& host) {
+  // Stand-ins go first, and the latest of those, so that a host that is back gets its own seat again.
+  const std::vector<NodeId>& own = home(shard, view(shard).writer);
+  std::ranges::stable_sort(leavers, std::greater{}, [&](std::size_t seat) {
+    return std::pair{std::ranges::count(own, seats[seat].node) == 0, seats[seat].since};
+  });
+  return ranked(shard, [&](NodeId node) {
     std::optional<Move> best;
-    for (const auto& [before, seat] : leavers) {
-      const Crowding change = crowding_in(seat, host, seated) - before;
-      if (change < (best ? best->change : Crowding{})) best = {change, seat};
+    for (const std::size_t seat : leavers) {
+      const Move move = move_of(shard, seat, node);
+      if (move.change < (best ? best->change : Change{})) best = move;
     }
     return best;
   });
@@ -123,20 +127,19 @@ const std::vector<NodeId>& Directory::home(ShardId shard, NodeId writer) const {
   return entry->second.keepers;
 }
 
-std::vector<Replacement> Directory::moves_home(ShardId shard, NodeId writer) const {
+std::vector<Replacement> Directory::moves_home(ShardId shard, NodeId writer, bool at_once) const {
   const std::vector<NodeId>& own = home(shard, writer);
   const Seats& seats = view(shard).seats;
   const auto stewards = [&](std::size_t seat) { return seats[seat].node == view(shard).steward.node; };
   std::vector<Replacement> moves;
   for (const NodeId node : own) {
     if (seat_of(seats, node)) continue;
-    const std::array<Host, keeper_count> seated = keepers(shard);
     std::optional<std::size_t> best;
     for (std::size_t seat = 0; seat < keeper_count; ++seat) {
       if (std::ranges::count(own, seats[seat].node) != 0 || (best && stewards(seat))) continue;
-      if (crowding_in(seat, context_.host(node), seated) <= crowding_in(seat, seated[seat], seated) &&
-          has_room(shard, seat, context_.host(node)))
-        best = seat;
+      Change change = move_of(shard, seat, node).change;
+      if (at_once) change.second = 0;
+      if (change <= Change{} && has_room(shard, seat, context_.host(node))) best = seat;
     }
     if (best) moves.push_back({*best, node, Replacement::Reason::home});
   }

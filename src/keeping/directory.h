@@ -49,8 +49,8 @@ class Directory {
   /// The most seats that those hosts can have together, in the shard's view or any later one.
   [[nodiscard]] std::size_t most_seats_of(ShardId shard, std::span<const NodeId> nodes) const;
 
-  /// Hosts that could take that seat, best first: the least crowded, then those of the shard's group or the
-  /// next, then by rendezvous hash.
+  /// Hosts that could take that seat, best first: the least crowded, then the least close in the host list,
+  /// then those of the shard's group or the next, then by rendezvous hash.
   [[nodiscard]] std::vector<NodeId> candidates(ShardId shard, std::size_t seat) const;
   /// Changes that would put its keepers further apart, best first. None moves the steward, which makes them.
   [[nodiscard]] std::vector<Replacement> spreadings(ShardId shard) const;
@@ -60,14 +60,22 @@ class Directory {
   /// As in Groups. Good until the next call.
   [[nodiscard]] const std::vector<NodeId>& home(ShardId shard, NodeId writer) const;
   /// For each of those that has no seat, one that it can take without crowding. The steward's come last.
-  [[nodiscard]] std::vector<Replacement> moves_home(ShardId shard, NodeId writer) const;
+  /// If they are to follow each other `at_once`, keepers may be close in the host list in between.
+  [[nodiscard]] std::vector<Replacement> moves_home(ShardId shard, NodeId writer, bool at_once) const;
 
  private:
+  /// What a move adds to the keepers' crowding, and then to their Groups::closeness.
+  using Change = std::pair<Crowding, int>;
+  struct Move {
+    Change change;
+    std::size_t seat = 0;
+  };
   struct Home {
     NodeId writer{};
     std::vector<NodeId> keepers;
   };
 
+  [[nodiscard]] Move move_of(ShardId shard, std::size_t seat, NodeId node) const;
   [[nodiscard]] bool has_room(ShardId shard, std::size_t seat, const Host& host) const;
   /// The hosts that could take a seat, in the order of their `rank`, less those that have none.
   template <class Rank>

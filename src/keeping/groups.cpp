@@ -12,13 +12,17 @@ namespace {
 
 using Members = std::vector<NodeId>;
 
-/// Deals the founders out as cards, a domain at a time. Neighbours in the host list, which may share a
-/// chassis or a switch, thus come to different groups. There are fewer groups if one would be short of
-/// domains.
-std::vector<Members> deal(std::span<const Host> founders, std::size_t most) {
+Members pack_of(std::span<const Host> founders) {
   Members pack;
   for (std::size_t index = 0; index < founders.size(); ++index) pack.push_back(static_cast<NodeId>(index));
   std::ranges::stable_sort(pack, {}, [&](NodeId node) { return founders[raw(node)].domain; });
+  return pack;
+}
+
+/// Deals the founders out as cards, a domain at a time. Neighbours in the host list, which may share a
+/// chassis or a switch, thus come to different groups. There are fewer groups if one would be short of
+/// domains.
+std::vector<Members> deal(std::span<const Host> founders, const Members& pack, std::size_t most) {
   // Which founders share a machine may change, so it must not count.
   const auto best_of = [&](const Members& members) {
     std::vector<Host> hosts;
@@ -73,19 +77,34 @@ std::size_t ring_step(std::size_t size) {
 
 }  // namespace
 
-Groups::Groups(std::span<const Host> founders, bool grouped) : group_of_(founders.size()) {
-  for (Members& members : deal(founders, grouped ? founders.size() / keeper_count : 1)) {
-    for (const NodeId node : members) group_of_[raw(node)] = rings_.size();
+Groups::Groups(std::span<const Host> founders, bool grouped) : places_(founders.size()) {
+  const Members pack = pack_of(founders);
+  for (std::size_t card = 0; card < pack.size(); ++card) places_[raw(pack[card])] = card;
+  for (Members& members : deal(founders, pack, grouped ? founders.size() / keeper_count : 1))
     rings_.push_back(make_ring(founders, std::move(members)));
-  }
   for (std::size_t place = 0; place < founders.size(); ++place) {
     const Members& ring = rings_[place % count()];
     first_.push_back(seats_from(founders, ring, place / count() * ring_step(ring.size())));
   }
 }
 
-std::size_t Groups::group_of(NodeId node) const {
-  return raw(node) < group_of_.size() ? group_of_[raw(node)] : raw(node) % count();
+std::size_t Groups::place_of(NodeId node) const {
+  return raw(node) < places_.size() ? places_[raw(node)] : raw(node);
+}
+
+std::size_t Groups::group_of(NodeId node) const { return place_of(node) % count(); }
+
+int Groups::closeness(const Seats& seats) const {
+  std::array<std::size_t, keeper_count> row{};
+  std::ranges::transform(seats, row.begin(), [&](const Seat& seat) { return place_of(seat.node); });
+  std::ranges::sort(row);
+  const std::size_t wanted = (quorum - 1) * count();
+  std::size_t sum = 0;
+  for (std::size_t last = quorum - 1; last < keeper_count; ++last) {
+    const std::size_t lacking = wanted - std::min(wanted, row[last] - row[last - (quorum - 1)]);
+    sum += lacking * lacking;
+  }
+  return static_cast<int>(sum);
 }
 
 std::size_t Groups::group_of(ShardId shard, NodeId writer) const {
@@ -102,7 +121,7 @@ std::vector<NodeId> Groups::home(ShardId shard, NodeId writer, std::span<const H
   std::ranges::stable_sort(
       founders, {}, [&](NodeId node) { return std::ranges::find(first_seats(shard), node, &Seat::node); });
   for (std::size_t index = 0; index < founders.size(); ++index) lots[index].second = founders[index];
-  for (std::size_t index = group_of_.size(); index < hosts.size(); ++index) {
+  for (std::size_t index = places_.size(); index < hosts.size(); ++index) {
     const auto node = static_cast<NodeId>(index);
     if (group_of(node) == group) lots.emplace_back(rendezvous(shard, node), node);
   }

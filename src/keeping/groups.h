@@ -27,10 +27,16 @@ class Groups {
   /// first keepers as far as can be, but added hosts get their share. Fewer than five if the group has
   /// shrunk.
   [[nodiscard]] std::vector<NodeId> home(ShardId shard, NodeId writer, std::span<const Host> hosts) const;
+  /// Zero if no three of them are closer in the host list than three of one group can be. It grows with the
+  /// square of what is lacking, so that the closest three count most.
+  [[nodiscard]] int closeness(const Seats& seats) const;
 
  private:
+  /// In the order of the deal, which is that of the host list but for domains.
+  [[nodiscard]] std::size_t place_of(NodeId node) const;
+
   std::vector<std::vector<NodeId>> rings_;  ///< Each group's founders, with one from each domain in turn.
-  std::vector<std::size_t> group_of_;       ///< By founder.
+  std::vector<std::size_t> places_;         ///< By founder.
   std::vector<Seats> first_;                ///< As many as there are founders.
 };
 

@@ -31,7 +31,8 @@ bool Homing::proved(NodeId node) {
 
 std::optional<Replacement> Homing::next(ShardId shard, const KeptShard& kept, bool idle) {
   const View& view = directory_.view(shard);
-  const std::vector<Replacement> moves = directory_.moves_home(shard, view.writer);
+  const bool hurry = follows_writer(context_, directory_, shard, kept);
+  const std::vector<Replacement> moves = directory_.moves_home(shard, view.writer, hurry);
   if (moves.empty()) return std::nullopt;
   // No steward can unseat itself, so it goes last, and the first keeper that stays sees to that.
   const auto leaver = [&](const Replacement& move) { return view.seats[move.seat].node; };
@@ -44,7 +45,6 @@ std::optional<Replacement> Homing::next(ShardId shard, const KeptShard& kept, bo
   }
   if (mover != context_.self.node) return std::nullopt;
 
-  const bool hurry = follows_writer(context_, directory_, shard, kept);
   for (const Replacement& move : moves) {
     if (hurry) links_.keep_in_touch(move.by);
   }

@@ -48,7 +48,7 @@ std::optional<Replacement> seat_for_writer(const Context& context, const Directo
   if (!context.job_lends() || !kept.shelf.empty()) return std::nullopt;
   const auto writer = only_writing_rank(context, kept);
   if (!writer || has_seat_beside(context, directory.view(shard).seats, *writer)) return std::nullopt;
-  for (const Replacement& move : directory.moves_home(shard, *writer)) {
+  for (const Replacement& move : directory.moves_home(shard, *writer, true)) {
     if (move.by == *writer && directory.view(shard).seats[move.seat].node != context.self.node)
       return Replacement{move.seat, *writer, Replacement::Reason::writer};
   }
@@ -63,7 +63,7 @@ bool follows_writer(const Context& context, const Directory& directory, ShardId 
   // Four moves, and as many resets again that may have come to nothing.
   const Generation since = view.seats[*seat].since;
   if ((raw(view.generation) >> 32) - (raw(since) >> 32) >= 2 * (keeper_count - 1)) return false;
-  return std::ranges::any_of(directory.moves_home(shard, view.writer), [&](const Replacement& move) {
+  return std::ranges::any_of(directory.moves_home(shard, view.writer, true), [&](const Replacement& move) {
     const Seat& leaver = view.seats[move.seat];
     return leaver.since < since && !directory.same_group(leaver.node, view.writer);
   });

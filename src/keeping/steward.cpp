@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t concurrent_resets = 256;
 constexpr std::size_t concurrent_mendings = 4;
+constexpr std::size_t calls_for_a_silent_host = 4;
 constexpr std::size_t pages_spread_at_once = 4095;
 // A few hosts with a huge block keep far more, and look at them in rotation.
 constexpr std::size_t shards_a_tick = 2048;
@@ -87,10 +88,17 @@ std::optional<Replacement> Steward::replacement(ShardId shard, Duration early) {
     };
     std::vector<NodeId> candidates = directory_.candidates(shard, seat);
     std::ranges::stable_sort(candidates, {}, call_offs);
+    // The best may all be neighbours that have failed with it, so each silent one has more called.
+    std::size_t silent = 0;
+    std::size_t awaited = 0;
     for (const NodeId candidate : candidates) {
       links_.keep_in_touch(candidate);
-      if (links_.can_keep(candidate)) return Replacement{.seat = seat, .by = candidate};
-      if (links_.away_for(candidate) < context_.timing.interest) break;  // It may yet answer.
+      if (links_.can_keep(candidate)) {
+        if (awaited == 0) return Replacement{.seat = seat, .by = candidate};
+        break;
+      }
+      ++(links_.away_for(candidate) < context_.timing.interest ? awaited : silent);
+      if (awaited > calls_for_a_silent_host * silent) break;
     }
   }
   return std::nullopt;
@@ -238,7 +246,8 @@ void Steward::consider_spreading(ShardId shard, const KeptShard& kept, Watch& wa
   const std::size_t at_once =
       kept.shelf.empty() ? concurrent_resets : 1 + pages_spread_at_once / context_.layout.shard_pages();
   if (!whole || now < watch.spread_at || watch.due_since != never || running_.size() >= at_once ||
-      (kept.tenants.size() > 1 && now - watch.view_since < lease)) {
+      (kept.tenants.size() > 1 && now - watch.view_since < lease) ||
+      follows_writer(context_, directory_, shard, kept)) {
     return;
   }
   const std::vector<Replacement> changes = directory_.spreadings(shard);

@@ -167,5 +167,117 @@ TEST(Homing, AddedHostsGetTheirShareAndTheJobKeepsItsAttemptAndItsSeat) {
   EXPECT_EQ(story.cluster().total(&Counters::keepers_homed) - before, taken);
 }
 
+/// Hosts without domains, some of which are gone.
+struct Row : Story {
+  explicit Row(std::uint32_t hosts)
+      : Story(Settings{.block_pages = 16UL * hosts, .founders = hosts, .grouped = true}), shards(hosts) {
+    for (std::uint32_t node = 0; node < hosts; ++node) working.insert(static_cast<NodeId>(node));
+    for (std::uint32_t shard = 0; shard < shards; ++shard)
+      EXPECT_EQ(outcome(attach(NodeId{0}).write(Grouped::in(shard), 7)), Outcome::ok);
+  }
+
+  /// The first host and the length of the shortest stretch of the list that has three keepers of a shard.
+  std::pair<std::size_t, std::size_t> fatal_stretch() {
+    std::pair<std::size_t, std::size_t> shortest{0, cluster().hosts().size()};
+    for (std::uint32_t shard = 0; shard < shards; ++shard) {
+      const Five five = five_of(cluster().witness().view(ShardId{shard}).seats);
+      const std::vector<NodeId> row{five.begin(), five.end()};
+      for (std::size_t first = 0; first < quorum; ++first) {
+        const std::size_t length = raw(row[first + 2]) - raw(row[first]) + 1U;
+        if (length < shortest.second) shortest = {raw(row[first]), length};
+      }
+    }
+    return shortest;
+  }
+  void lose_stretch(std::size_t first, std::size_t length) {
+    for (std::size_t node = first; node < first + length; ++node) {
+      if (working.erase(static_cast<NodeId>(node)) != 0) destroy(static_cast<NodeId>(node));
+    }
+  }
+  void expect_every_page() {
+    for (std::uint32_t shard = 0; shard < shards; ++shard) {
+      const auto answer = finish(begin(attach(*working.begin()).read(Grouped::in(shard).page)), 10s);
+      ASSERT_EQ(word_of(answer.value_or(Answer{}).bytes, 0), 7U) << "shard " << shard;
+    }
+  }
+
+  std::uint32_t shards;
+  std::set<NodeId> working;
+};
+
+TEST(Stretches, EightNeighboursOfTwentyMayFailAfterOneHostWasReplaced) {
+  Row story{20};
+  story.lose_stretch(17, 1);
+  ASSERT_TRUE(story.becomes_whole(NodeId{0}));
+  story.lose_stretch(5, 8);
+  story.expect_every_page();
+}
+
+TEST(Stretches, KeepersOfALongStretchAreReplacedWithoutCallingItsHostsInTurn) {
+  Row story{60};
+  story.lose_stretch(18, 24);
+  story.wait(Settings{}.replace_after + 3 * Story::lease);
+  const auto gone = [&](const Seat& seat) { return !story.working.contains(seat.node); };
+  // Each had two there.
+  for (std::uint32_t shard = 0; shard < story.shards; ++shard)
+    ASSERT_LE(std::ranges::count_if(story.cluster().witness().view(ShardId{shard}).seats, gone), 1) << shard;
+}
+
+TEST(Stretches, AShardThatCouldNotFollowItsWriterAllTheWayIsSpreadAgain) {
+  Grouped story;
+  for (const NodeId node : {NodeId{9}, NodeId{12}}) story.destroy(node);
+  ASSERT_TRUE(story.becomes_whole(NodeId{0}));
+  story.put(story.start_rank(NodeId{3}), 1, 7);
+  ASSERT_TRUE(story.becomes_whole(NodeId{0}));
+  const Five five = story.five(1);
+  const std::vector<NodeId> row{five.begin(), five.end()};
+  for (std::size_t first = 0; first < quorum; ++first) EXPECT_GE(raw(row[first + 2]) - raw(row[first]), 6);
+}
+
+void run_history(std::uint64_t seed) {
+  std::mt19937_64 random{seed};
+  const auto founders = static_cast<std::uint32_t>(10 + random() % 21);
+  Row story{founders};
+  std::vector<NodeId> away;
+  const auto any = [&] {
+    return *std::next(story.working.begin(), static_cast<int>(random() % story.working.size()));
+  };
+  const auto promised = [&] { return std::min<std::size_t>(founders, story.working.size()) / 5 * 2; };
+  for (int step = 0; step < 6; ++step) {
+    const std::uint64_t kind = story.working.size() < 8 ? 0 : random() % 6;
+    const NodeId node = any();
+    if (kind == 0) {
+      story.cluster().add_host();
+      story.working.insert(static_cast<NodeId>(story.cluster().hosts().size() - 1));
+    } else if (kind == 1) {
+      for (const NodeId back : std::exchange(away, {})) story.host(*story.working.insert(back).first).start();
+    } else if (kind == 2) {
+      story.lose_stretch(raw(node), 1 + random() % promised());
+    } else {
+      story.working.erase(node);
+      if (kind == 3) story.cluster().retire(node);
+      if (kind != 3) story.host(away.emplace_back(node)).crash();
+    }
+    story.wait(Story::lease);
+    ASSERT_TRUE(story.becomes_whole(any())) << "step " << step;
+    ASSERT_GT(story.fatal_stretch().second, promised()) << "step " << step;
+    // Nor does any move bring them closer meanwhile.
+    for (std::uint64_t looks = random() % 200; looks > 0; --looks) {
+      story.wait(50ms);
+      ASSERT_GT(story.fatal_stretch().second, promised()) << "after step " << step;
+    }
+  }
+  story.lose_stretch(story.fatal_stretch().first, promised());
+  story.expect_every_page();
+}
+
+TEST(Stretches, AfterAnyHistoryTwoFifthsOfTheHostsThatWorkMayFailInARow) {
+  const char* more = std::getenv("FDSM_HISTORIES");
+  for (std::uint64_t seed = 1; seed <= (more != nullptr ? std::stoul(more) : 8) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    run_history(seed);
+  }
+}
+
 }  // namespace
 }  // namespace fdsm::sim
