@@ -390,13 +390,17 @@ Task Job::checkpoint(Rank& rank, std::uint64_t step) {
   rank.saves = step;
   co_await insist(rank, call);
   const Time copied_at = world_.now();
-  for (std::uint64_t asked = 0; copier < rank_count_ && (asked < 2 || rank.result != 0); ++asked) {
-    world_.require(
-        rank.result == (asked == 0 ? call::Checkpoint::take_copies : call::Checkpoint::check_copies),
-        "job: rank {} was not asked about its copies", rank.membership.rank);
+  // Copies are taken first, and are checked after they were last taken.
+  using Asked = call::Checkpoint;
+  for (std::uint64_t last = 0; copier < rank_count_ && (last != Asked::check_copies || rank.result != 0);) {
+    const std::uint64_t before = std::exchange(last, rank.result);
+    world_.require(before == 0 ? last == Asked::take_copies
+                               : last == Asked::check_copies || last == Asked::prepare_again,
+                   "job: rank {} was not asked about its copies", rank.membership.rank);
     // Half a lease by a node's clock, which may be fast.
-    world_.require(asked < 2 || world_.now() - copied_at >= cluster_.settings().lease * 45 / 100,
-                   "job: rank {} was asked to check again, though none was late", rank.membership.rank);
+    const bool repeated = before == Asked::check_copies || last == Asked::prepare_again;
+    world_.require(!repeated || world_.now() - copied_at >= cluster_.settings().lease * 45 / 100,
+                   "job: rank {} was asked again, though no rank or section was late", rank.membership.rank);
     co_await rank.process.sleep(random_.scaled(1ms));
     co_await insist(rank, call);
     world_.count("checkpoints with copies");

@@ -67,18 +67,23 @@ class RandomAdvisor final : public Advisor {
   [[nodiscard]] Time keep_until(PageId page, const Rival& rival) override {
     const Time now = advice_.context().now;
     const Duration longest = advice_.context().lease_over(25) / static_cast<int>(rival.waiting);
-    if (const auto kept = kept_for_ever_.extract(page); kept && now - kept.mapped() > longest * 3 / 4)
-      on_longest_stay_(std::min(now - kept.mapped(), longest));
+    if (const auto kept = kept_for_ever_.extract(page); kept && now - kept.mapped().since > longest * 3 / 4)
+      on_longest_stay_(std::min(now - kept.mapped().since, kept.mapped().longest));
     static_cast<void>(advice_.digest(random_.pick(seen_)));
     static_cast<void>(advice_.resumed(page));
     if (random_.percent(5)) advice_.reconsider(random_.pick(seen_));
     if (random_.percent(70)) return {};
     if (!random_.percent(10)) return now + random_.scaled(advice_.context().lease_over(100));
-    if (!rival.urge.guess || rival.urge.awaited) kept_for_ever_[page] = now;
+    if (!rival.urge.guess || rival.urge.awaited) kept_for_ever_[page] = {now, longest};
     return never;
   }
 
  private:
+  struct Stay {
+    Time since{};
+    Duration longest{};  ///< As it began. A rival that comes later cannot shorten what is past.
+  };
+
   PageRun any_run() { return {random_.pick(seen_), random_.one_of<std::uint64_t>({1, 1, 2, 5, 40})}; }
 
   void guess() {
@@ -102,7 +107,7 @@ class RandomAdvisor final : public Advisor {
   Advice& advice_;
   mutable Random random_;
   std::function<void(Duration)> on_longest_stay_;
-  std::map<PageId, Time> kept_for_ever_;  ///< Since when.
+  std::map<PageId, Stay> kept_for_ever_;
   std::array<PageId, 8> seen_{};
   Plan plan_;
   bool may_write_ = false;

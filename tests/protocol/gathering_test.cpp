@@ -498,6 +498,33 @@ TEST_F(Gathering, ItIsNotIfTheProcessHasRunFunctionsForTheCall) {
   EXPECT_EQ(story.outcome(lock), Outcome::ok);
 }
 
+// The worker's request leaves only once the copies are taken, and its steward is slow to put it off.
+TEST_F(Gathering, ALateRequestForALockHasTheCopiesTakenAgainAndThenChecked) {
+  const Call copied = call::Checkpoint{.purpose = {.kind = Purpose::Kind::checkpoint, .argument = 1},
+                                       .copies = call::Checkpoint::Copies::sound};
+  start({0, 1});
+  Process& worker = worker_of(1);
+  const NodeId host = worker.machine().id();
+  story.lose(
+      [=](NodeId, NodeId to, const Batch& batch) { return to == host && carries<msg::Registered>(batch); });
+  story.begin(worker.call(call::Lock{{LockSpace::program, 7}}));
+  story.wait(10ms);
+  ASSERT_EQ(story.all_call(ranks, copied), call::Checkpoint::take_copies);
+  const Time until = story.now() + Story::lease * 4 / 5;
+  story.lose([=, this](NodeId, NodeId, const Batch& batch) {
+    return story.now() < until && carries<msg::LockReply>(batch);
+  });
+  story.wait(Story::lease / 5);
+  const auto first = story.begin(ranks[0]->call(copied));
+  const auto second = story.begin(ranks[1]->call(copied));
+  story.wait(Story::lease);
+  story.begin(worker.call(call::Unlock{{LockSpace::program, 7}}));
+  for (const auto& call : {first, second})
+    ASSERT_EQ(story.finish(call, 10s).value_or(Answer{}).value, call::Checkpoint::prepare_again);
+  ASSERT_EQ(story.all_call(ranks, copied, 10s), call::Checkpoint::check_copies);
+  EXPECT_EQ(story.all_call(ranks, copied, 10s), 0U);
+}
+
 TEST_F(Gathering, NoSectionBeginsAfterARestoreUntilAllHaveTheirPrivateStateBack) {
   start({0, 1});
   const Call restores = call::Checkpoint{.purpose = {.kind = Purpose::Kind::restore},
