@@ -263,6 +263,8 @@ void Links::take_numbered(Batch& batch, Link& link) {
 void Links::pass_on(Batch batch) {
   const NodeId next = batch.to.node;
   if (batch.way == Way::direct || raw(next) >= context_.hosts.size()) return;
+  // Its echo would vouch for a way that leads back here, and batches that took it would then go round.
+  if (batch.from.node == context_.self.node) return;
   const bool first_hop = batch.via == context_.self.node && batch.waypoints.empty();
   if (batch.way == Way::gateway && batch.detours == 0) {
     ++context_.counters.batches_as_gateway;

@@ -42,6 +42,26 @@ TEST(Cuts, ReaderThatIsHeardButCannotHearIsEvictedWithinTheBound) {
   EXPECT_EQ(story.load(reader), std::nullopt);
 }
 
+// A host that has found the bridge carries its neighbour's batches. If its own then seemed to arrive through
+// that neighbour, the two would pass everything back and forth.
+TEST(Cuts, TwoHostsDoNotTakeEachOtherForTheWayToAThird) {
+  for (std::uint64_t seed = 1; seed <= 150; ++seed) {
+    Story story{Settings{.block_pages = 16, .founders = 5, .direct_peers = 2}};
+    story.wait(seed * 23ms);
+    std::vector<Process*> writers;
+    for (const std::uint16_t node : {0, 1, 0, 4, 0, 3}) writers.push_back(&story.map(NodeId{node}));
+    for (const std::uint16_t node : {1, 3, 4}) story.fabric().cut(NodeId{node}, NodeId{0});
+    story.fabric().cut(NodeId{0}, NodeId{4});
+    story.fabric().cut(NodeId{3}, NodeId{2});
+    for (Process* writer : writers) ASSERT_TRUE(story.store(*writer, 1)) << "seed " << seed;
+    story.wait(2 * Story::lease);
+    for (std::uint64_t turn = 0; turn < 60; ++turn) {
+      ASSERT_TRUE(story.store(*writers[turn % writers.size()], turn, Story::lease / 10)) << "seed " << seed;
+      story.wait(50ms);
+    }
+  }
+}
+
 // Each reaches one keeper, and the other keepers through that one. Between the two it would take two relays.
 TEST(Cuts, OwnerThatKeepsItsLeaseButCannotBeReachedGivesUpItsPage) {
   Story story{7};

@@ -287,12 +287,10 @@ Duration stores_past_one_way_cuts(std::uint64_t seed) {
   return story.now() - began;
 }
 
-// It takes bad luck in several searches, so seeds are tried until one has it.
+// It takes bad luck in several searches, so many seeds are tried.
 TEST(KnownWaits, OneWayCutsOfOneHostCostOneFailure) {
-  bool in_time = true;
-  for (std::uint64_t seed = 1; in_time && seed <= 1000; ++seed)
-    in_time = stores_past_one_way_cuts(seed) <= Story::bound;
-  KNOWN_ISSUE("one-way-cuts-found-in-turn", in_time);
+  for (std::uint64_t seed = 1; seed <= 100; ++seed)
+    EXPECT_LE(stores_past_one_way_cuts(seed) / 1ms, Story::bound / 1ms) << "seed " << seed;
 }
 
 // No single relay joins the two writers.

@@ -1,6 +1,6 @@
 # Each reader finds out by itself that its answers to an owner are lost
 
-Status: open, as `one-way-cuts-found-in-turn`.
+Status: open, with no test. Its story of 64 hosts has passed since [a fix of the routes](way-that-leads-back.md), which does not bear on the cause below.
 
 **Found by** the simulator: one of 3,000 new seeds with `--hosts 48 --weather one-failure --load clients`. **Still open.** The guarantees count each broken link as a failure, and the simulator counts them all as one.
 
