@@ -19,7 +19,7 @@ set(parts src/packing src/record src/engine src/system src/wire src/storage)
 if(FDSM_FUZZ)
   list(APPEND parts tests/fuzz)
 else()
-  list(APPEND parts src/channel src/paging src/programs src/job src/client src/arrays src/dump src/config src/archive src/transport src/node src/launch bench src/cli
+  list(APPEND parts src/channel src/paging src/programs src/job src/client src/arrays src/dump src/config src/archive src/transport src/node src/launch src/rehearsal bench src/cli
                     bindings examples examples/ocean faults audit packaging)
   if(FDSM_TESTS)
     list(APPEND parts sim spec tests)

@@ -28,6 +28,7 @@ CLI::Option* add_dir(CLI::App& command, std::string& dir);
 void add_run(CLI::App& app);
 void add_batch(CLI::App& app);
 void add_join(CLI::App& app);
+void add_rehearse(CLI::App& app);
 void add_stop(CLI::App& app);
 void add_stand_in(CLI::App& app);
 void add_cluster(CLI::App& app);
@@ -42,5 +43,7 @@ void add_dump(CLI::App& app);
 void add_load(CLI::App& app);
 void add_archive(CLI::App& app);
 void add_bench(CLI::App& app);
+/// After all those. It keeps a command that runs under `fdsm rehearse` from the user's cluster.
+void heed_rehearsal(CLI::App& app);
 
 }  // namespace fdsm::cli

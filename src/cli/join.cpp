@@ -2,6 +2,7 @@
 
 #include "cli/job_options.h"
 #include "launch/join/relaunch.h"
+#include "rehearsal/stand_ins.h"
 #include "system/files.h"
 
 namespace fdsm::cli {
@@ -55,7 +56,8 @@ void add_join(CLI::App& app) {
       ->transform(without_leading_zeros)
       ->type_name("N")
       ->needs(launches);
-  add_job(command, options->order, [&command, options, launcher] {
+  add_job(command, options->order, [&command, options, launcher]() -> Result<int> {
+    FDSM_TRY(rehearsal::prepare_join(*options, !launcher->empty()));
     if (launcher->empty()) return launch::join_job(*options);
     return options_for_ranks(command, options->order.command.size())
         .and_then([&](std::vector<std::string> words) {

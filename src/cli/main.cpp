@@ -11,6 +11,7 @@ int main(int argc, char** argv) try {
   fdsm::cli::add_run(app);
   fdsm::cli::add_batch(app);
   fdsm::cli::add_join(app);
+  fdsm::cli::add_rehearse(app);
   fdsm::cli::add_stop(app);
   fdsm::cli::add_stand_in(app);
   fdsm::cli::add_cluster(app);
@@ -32,6 +33,7 @@ int main(int argc, char** argv) try {
   // Measuring.
   fdsm::cli::add_bench(app);
 
+  fdsm::cli::heed_rehearsal(app);
   // Last, or the commands would inherit it.
   app.footer("`fdsm COMMAND --help` says more. To begin: fdsm run -n 4 -- PROGRAM");
   CLI11_PARSE(app, argc, argv);

@@ -6,6 +6,7 @@
 #include "cli/site_options.h"
 #include "launch/archive_source.h"
 #include "launch/slurm/batch.h"
+#include "rehearsal/stand_ins.h"
 #include "system/files.h"
 
 namespace fdsm::cli {
@@ -111,6 +112,7 @@ void add_run(CLI::App& app) {
       ->type_name("RANKS")
       ->check(CLI::Range(1U, job::most_ranks).description(""));
   add_run_options(command, options, [options] {
+    rehearsal::take_size(options->site);
     launch::settle_source(options->order.archive);
     return launch::run_job(*options);
   });

@@ -7,6 +7,7 @@
 #include "client/farewell.h"
 #include "client/guard/vouching.h"
 #include "client/mapped_range.h"
+#include "client/rehearsal.h"
 #include "system/environment.h"
 
 namespace fdsm {
@@ -15,6 +16,7 @@ namespace {
 int attach(const char* socket, fdsm_t** out) {
   if (out == nullptr) return fail(Outcome::invalid, "there is nowhere to put the handle");
   *out = nullptr;
+  if (const int code = rehearsal::check_socket(socket); code != FDSM_OK) return code;
   Outcome outcome{};
   auto link = NodeLink::open(socket, outcome, Timeout{});
   if (!link) {
@@ -45,6 +47,7 @@ int fdsm_detach(fdsm_t* dsm) {
   return with_attachment(dsm, [&](Attachment& self) {
     if (self.link->inherited())
       return fail(Outcome::invalid, "a child of fork cannot use its parent's handle");
+    rehearsal::fail_once(self);
     vouching::vouch();
     const Result<> output = self.private_state.keeps_files() ? KeptPath::finish_all() : Result<>{};
     // A detach that waits for a stalled node must not be stopped by the mapping's guard.

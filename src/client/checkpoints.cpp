@@ -11,6 +11,7 @@
 #include "client/output/lone_checkpoint.h"
 #include "client/output/shut_sections.h"
 #include "client/output/writer_guard.h"
+#include "client/rehearsal.h"
 #include "job/participant.h"
 #include "job/refused_inputs.h"
 
@@ -148,6 +149,7 @@ int checkpoint_alone(Attachment& self, OpenCall& call) {
 
 int checkpoint(fdsm_t* dsm, Purpose::Kind kind, std::uint64_t step, Occasion occasion) {
   return with_attachment(dsm, [&](Attachment& self) {
+    rehearsal::fail_once(self);
     const Time began = boot_time();
     const int code = OpenCall::make(self, {.kind = kind, .argument = step}, [&](OpenCall& call) {
       show_step(self, step);
@@ -156,7 +158,7 @@ int checkpoint(fdsm_t* dsm, Purpose::Kind kind, std::uint64_t step, Occasion occ
     if (code != FDSM_OK) return code;
     self.steps.note_checkpoint(began);
     self.private_state.note_checkpoint(step);
-    return code;
+    return rehearsal::note_checkpoint(self, step);
   });
 }
 
@@ -254,6 +256,7 @@ int fdsm_restore(fdsm_t* dsm, uint64_t* step) {
         return self.place->in_job ? restore_as_rank(self, call) : restore_alone(self, call, timeout);
       });
       if (code != FDSM_OK) return code;
+      rehearsal::note_restore(self, call.restored_step.value_or(0));
       if (step != nullptr) *step = call.restored_step.value_or(0);
       return call.failure ? arrays::report(*call.failure) : FDSM_OK;
     });

@@ -7,6 +7,7 @@
 #include "client/connection/process.h"
 #include "client/open_call.h"
 #include "client/output/rotations.h"
+#include "client/rehearsal.h"
 
 namespace fdsm {
 namespace {
@@ -45,6 +46,11 @@ int Steps::decide(Attachment& self, std::uint64_t step, Asker asker, bool& due) 
   if (const int code = repeats ? FDSM_OK : OpenCall::check_none(self); code != FDSM_OK) return code;
   show_step(self, step);
   due = false;
+  if (const auto rehearsed = rehearsal::is_due(self, step)) {
+    rehearsal::fail_once(self);
+    due = *rehearsed;
+    return FDSM_OK;
+  }
   if (asker == Asker::step && std::exchange(told_ordinary_, {}) == step) return FDSM_OK;
   step_ = step;
   if (!repeats) {

@@ -17,6 +17,7 @@
 #include "cluster/succession.h"
 #include "cluster/this_host.h"
 #include "config/disks.h"
+#include "job/rehearsal.h"
 #include "launch/slurm/slurm.h"
 #include "launch/slurm/slurm_control.h"
 #include "launch/story.h"
@@ -241,6 +242,8 @@ Result<> format_again_if_due(Site& site, const SiteOptions& options) {
 }
 
 Result<fs::path> default_key_file() {
+  // Notes lie beside the key, and those of a rehearsal must not outlast it.
+  if (const auto run = job::Rehearsal::current()) return run->own() / "key";
   // A relative path would put the secret in the working folder. The XDG specification has it ignored.
   fs::path settings = environment_variable("XDG_CONFIG_HOME");
   if (!settings.is_absolute()) settings = fs::path{environment_variable("HOME")} / ".config";

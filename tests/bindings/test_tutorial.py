@@ -4,6 +4,7 @@ import re
 import subprocess
 import unittest
 
+from landlock import REHEARSE
 from user import SOURCE, UserTest, attempt, install, run
 
 
@@ -28,6 +29,7 @@ class Tutorial(UserTest):
     def type_in(self, lines: list[str]) -> None:
         """The lines shown must be printed, in order. `...` stands for anything."""
         script = "\n".join(line[2:] for line in lines if line.startswith("$ "))
+        script = script.replace("fdsm rehearse", " ".join(["fdsm", *REHEARSE]))
         shown = [re.escape(line).replace(r"\.\.\.", ".+") for line in lines if not line.startswith("$ ")]
         output = run("bash", "-e", "-c", script, env=self.environment, cwd=self.folder)
         self.assertRegex(output, "(?ms)" + ".*".join(f"^{line}$" for line in shown))

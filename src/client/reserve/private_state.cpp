@@ -241,6 +241,11 @@ std::optional<std::uint64_t> PrivateState::digest() {
   return lock ? std::optional{variables_.digest()} : std::nullopt;
 }
 
+std::map<std::string, std::uint64_t> PrivateState::digests() {
+  const std::lock_guard lock{mutex_};
+  return variables_.digests();
+}
+
 int PrivateState::take(Attachment& self, std::uint64_t step, Taken& taken) {
   const std::lock_guard lock{mutex_};
   if (!takes_any()) return FDSM_OK;

@@ -38,6 +38,7 @@ class PrivateState {
   [[nodiscard]] int await_keepers(Attachment& self);
   /// Of the variables' bytes. None while another thread is at them, since that may be waiting to store.
   [[nodiscard]] std::optional<std::uint64_t> digest();
+  [[nodiscard]] std::map<std::string, std::uint64_t> digests();
   enum class Taken : std::uint8_t { nothing, files, variables };
   /// Copies it into the block, once the process's output has been flushed for a checkpoint.
   [[nodiscard]] int take(Attachment& self, std::uint64_t step, Taken& taken);

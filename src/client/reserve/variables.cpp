@@ -75,6 +75,13 @@ std::uint64_t Variables::digest() const {
   return all;
 }
 
+std::map<std::string, std::uint64_t> Variables::digests() const {
+  std::map<std::string, std::uint64_t> all;
+  for (const auto& [name, variable] : variables_)
+    all[name] = variable.watch->freed() ? 0 : digest_of(variable.memory);
+  return all;
+}
+
 Checked<void> Variables::check_own(const std::string& name, const Attachment& handle) const {
   if (!has(name) || variables_.at(name).handle == &handle) return {};
   return arrays::refuse("variable '" + name +

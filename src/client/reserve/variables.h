@@ -27,6 +27,7 @@ class Variables {
   [[nodiscard]] bool has(const std::string& name) const { return variables_.contains(name); }
   [[nodiscard]] std::set<std::string> names() const;
   [[nodiscard]] std::uint64_t digest() const;
+  [[nodiscard]] std::map<std::string, std::uint64_t> digests() const;
   /// Refuses a name that another handle protects.
   [[nodiscard]] arrays::Checked<void> check_own(const std::string& name, const Attachment& handle) const;
   [[nodiscard]] arrays::Checked<void> check_none_freed() const;
