@@ -3,6 +3,8 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
+#include <utility>
 
 #include "core/types.h"
 
@@ -26,9 +28,17 @@ class Bars {
     return bar != bars_.end() && bar->second.strikes >= free_strikes && now < bar->second.forgotten_at;
   }
 
-  [[nodiscard]] bool barred(NodeId node, Time now) const {
-    const auto bar = bars_.find(node);
-    return bar != bars_.end() && now < bar->second.until;
+  /// True if it is barred.
+  [[nodiscard]] bool turn_away(Peer writer, Time now) {
+    const auto bar = bars_.find(writer.node);
+    if (bar == bars_.end() || now >= bar->second.until) return false;
+    turned_away_.insert(writer);
+    return true;
+  }
+
+  /// Since the last call. Bars end by each keeper's own clock, so three others may have admitted these.
+  [[nodiscard]] boost::container::flat_set<Peer> take_turned_away() {
+    return std::exchange(turned_away_, {});
   }
 
  private:
@@ -42,6 +52,7 @@ class Bars {
     Time forgotten_at{};
   };
   boost::container::flat_map<NodeId, Bar> bars_;
+  boost::container::flat_set<Peer> turned_away_;
 };
 
 }  // namespace fdsm

@@ -76,15 +76,20 @@ void Keeper::follow_view(ShardId id) {
   KeptShard& kept = shard(id);
   if (!view.opened) return;
 
+  boost::container::flat_set<Peer> failed;
+  for (const Peer writer : kept.bars.take_turned_away()) {
+    if (!links_.heard_lately(writer)) failed.insert(writer);
+  }
   for (const auto& [tenant, registration] : kept.tenants) {
     if (registration.state != Registration::State::released ||
         (registration.writer && view.steward == context_.self))
       kept.waiting.insert(tenant.node);
+    if (registration.writer && registration.state == Registration::State::run_out) failed.insert(tenant);
+  }
+  for (const Peer writer : failed) {
     // One whose end was proved has cost no lease, and does harm only by leaving no generation time to age.
-    const bool costly =
-        !links_.outlived(tenant) || context_.now < kept.served_since + 2 * context_.settings.lease;
-    if (registration.writer && registration.state == Registration::State::run_out && costly)
-      kept.bars.strike(tenant.node, context_.now, context_.settings.lease);
+    if (!links_.outlived(writer) || context_.now < kept.served_since + 2 * context_.settings.lease)
+      kept.bars.strike(writer.node, context_.now, context_.settings.lease);
   }
   kept.tenants.clear();
   subscribers_.list(id, Generation{});
@@ -167,9 +172,9 @@ void Keeper::on(Peer from, const msg::Register& request) {
   }
 
   // A node that cannot hear would lapse as soon as it had registered, and so have each generation reset.
-  if (links_.session_end(from, links_.session(from)) < context_.now) return;
+  if (links_.session_end(from, links_.session(from)) < context_.now + context_.timing.resend) return;
 
-  if (request.writer && from != view.steward && shard(request.shard).bars.barred(from.node, context_.now)) {
+  if (request.writer && from != view.steward && shard(request.shard).bars.turn_away(from, context_.now)) {
     ++context_.counters.writers_barred;
     return;
   }

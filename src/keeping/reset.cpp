@@ -415,7 +415,9 @@ void Reset::try_choosing() {
   const bool needed = std::ranges::any_of(members_, [&](const Member& member) {
     return lacks_seal_of(member) && links_.can_keep(member.peer.node);
   });
-  if (!all_heard && !waited_for_stragglers(needed ? context_.lease_over(2) : Duration{})) return;
+  // Those that have held up a replacement until it was called off have had their time.
+  const bool overdue = slow_to_seal_ && !outgoing_;
+  if (!all_heard && !overdue && !waited_for_stragglers(needed ? context_.lease_over(2) : Duration{})) return;
 
   if (!planted("empty-newcomer-completes-a-cold-start") && cold_ && return_to_recorded_seats()) return;
   end_forgotten_attempts();
