@@ -17,12 +17,15 @@ Machine::Machine(World& world, Cluster& cluster, NodeId id)
 
 Time Machine::clock() const { return clock_offset_ + world_.now() + world_.now() * drift_ppm_ / million; }
 
+void Machine::stop_drift() { clock_offset_ += world_.now() * std::exchange(drift_ppm_, 0) / million; }
+
 void Machine::start() {
   if (engine_) return;
   const Incarnation last = std::exchange(peer_.incarnation, cluster_.next_incarnation());
   clock_offset_ = 1ns + world_.random.scaled(1000s) - world_.now() / 2;
   time_lost_ = {};
   drift_ppm_ = world_.random.one_of<std::int64_t>({-most_drift_ppm, 0, most_drift_ppm});
+  if (world_.random.steady) stop_drift();
   trace("starts as incarnation {} with drift {} ppm", raw(peer_.incarnation), drift_ppm_);
   memory_ = std::make_unique<FakeMemory>(world_, *this);
   memory_->looks_at_unmapping = cluster_.looks_at_unmapping;

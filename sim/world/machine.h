@@ -39,6 +39,8 @@ class Machine final : private Network, private Programs {
   void pause();
   /// The same for want of a processor, so its deputy still answers.
   void starve();
+  /// Its clock goes on from where it is, at the true rate.
+  void stop_drift();
   /// The same for a program's call that keeps its address space locked, and is getting on.
   void hold_up();
   void pause_programs();

@@ -21,9 +21,9 @@ class Random {
   std::uint64_t below(std::uint64_t limit) { return next() % limit; }
   std::uint64_t between(std::uint64_t least, std::uint64_t most) { return least + below(most - least + 1); }
   bool percent(std::uint64_t chance) { return chance != 0 && below(100) < chance; }
-  Duration up_to(Duration most) { return Duration{below(most.count() + 1)}; }
+  Duration up_to(Duration most) { return steady ? most / 2 : Duration{below(most.count() + 1)}; }
   /// Spread evenly over the orders of magnitude from a thousandth of `most` up to it.
-  Duration scaled(Duration most) { return up_to(most / (1 << below(11))); }
+  Duration scaled(Duration most) { return up_to(most / (1 << (steady ? 5 : below(11)))); }
 
   template <class T>
   T one_of(std::initializer_list<T> choices) {
@@ -33,6 +33,9 @@ class Random {
   auto& pick(Range& range) {
     return range[below(range.size())];
   }
+
+  /// Each delay is then a middling one.
+  bool steady = false;
 
  private:
   std::uint64_t state_;

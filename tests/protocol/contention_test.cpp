@@ -250,8 +250,8 @@ class ContendedLock : public testing::Test {
 };
 
 TEST_F(ContendedLock, TheNextHolderQueuesForThePageWithoutTakingItFromTheSection) {
-  // Now and then the page outruns the word of the lock, and goes back and forth.
-  EXPECT_LE(handoffs_with(400us), 44U);
+  story.steady();  // A page that outruns the word of the lock goes back and forth.
+  EXPECT_EQ(handoffs_with(400us), 40U);
   EXPECT_EQ(queue.early_hints, 40U);
 }
 

@@ -322,9 +322,11 @@ TEST(Cuts, ASplitThatHasHealedAddsNothingToTheNextFailure) {
   const NodeId writer = others[10];
   const NodeId reader = others[11];
   const NodeId relay = others[12];
+  ASSERT_EQ(story.read(reader), 0U);  // Or it would have to find the keepers by asking hosts at random.
   story.fabric().isolate({reader});
   story.fabric().heal_within({reader, relay});
-  ASSERT_EQ(story.read(reader), 0U);
+  ASSERT_TRUE(story.store(story.map(writer), 1));
+  ASSERT_EQ(story.read(reader), 1U);
   ASSERT_TRUE(story.store(story.map(writer), 1));
   story.host(story.keepers()[4]).starve();  // Without an overloaded node, no split earns patience.
   story.destroy(writer);

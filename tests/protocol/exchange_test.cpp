@@ -198,6 +198,7 @@ TEST_F(Exchanges, OneLateRankMakesNoLaterRoundLate) {
 }
 
 TEST_F(WideExchanges, AStripIsNeverSavedForItsReaderAndIsInvalidatedOnce) {
+  story.steady();
   start_wide();
   const std::uint64_t saves_before = total(&Counters::saves);
   const Counters& reader = story.host(nodes[1]).engine().counters();
@@ -225,6 +226,7 @@ TEST_P(SlowUnmapping, ACopyIsNotGivenUpBetweenItsStepAndItsInstall) {
 INSTANTIATE_TEST_SUITE_P(Looks, SlowUnmapping, testing::Range<std::uint64_t>(1, 6));
 
 TEST_F(Exchanges, RanksThatUnmapAfterTheyHaveComeToTheBarrierKeepTheirPlans) {
+  story.steady();
   start({});
   for (const NodeId node : nodes) story.host(node).memory().looks_at_unmapping = 1;
   expect_steady_from(learning);

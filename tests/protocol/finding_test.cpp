@@ -193,6 +193,7 @@ Backups back_up(Story& story) {
 
 /// Returns once the record of its replacement has gone out. From then on the `deaf` get no message.
 void retire_unheard(Story& story, NodeId leaver, const std::set<NodeId>& deaf) {
+  story.steady();  // If the steward hears of the retirement last, the first reset replaces nobody.
   const auto proposed = std::make_shared<bool>();
   story.lose([=](NodeId, NodeId to, const Batch& batch) {
     *proposed = *proposed || carries<msg::Accept>(batch);

@@ -241,9 +241,14 @@ TEST(Keepers, OneThatIsBackEmptyOrNewCountsOnlyOnceEveryVersionHasThreeCopies) {
       Story story{12};
       const std::vector<NodeId> keepers = story.keepers();
       story.write_only_to({keepers[0], keepers[1], keepers[2]}, 7);
-      story.lose([](NodeId, NodeId, const Batch& batch) { return carries<msg::Mend>(batch); });
+      bool emptied = false;
+      story.lose([&](NodeId from, NodeId, const Batch& batch) {
+        // As the steward, it would fetch its copy without a message that could be lost here.
+        return carries<msg::Mend>(batch) || (emptied && from == keepers[seat] && carries<msg::Recall>(batch));
+      });
       ASSERT_EQ(story.read(keepers[4]), 7U);
       story.destroy(keepers[seat]);
+      emptied = true;
       if (comes_back) story.host(keepers[seat]).start();
       story.wait(15s);
       expect_no_part_before_the_copies(story, story.bystanders().back(), seat);
@@ -509,11 +514,16 @@ TEST(Keepers, ReplacementThatNoSurvivorRecordedIsUndoneWhenTwoDisksAreLost) {
     story.wait(500ms);
     story.host(keepers[leaver]).crash();
     std::optional<NodeId> newcomer;
+    bool replacing = false;
     story.lose([&](NodeId, NodeId to, const Batch& batch) {
-      if (carries<msg::Accept>(batch) && std::ranges::count(keepers, to) == 0) newcomer = to;
-      return carries<msg::Accept>(batch) || carries<msg::Mend>(batch) ||
+      const bool to_spare = std::ranges::count(keepers, to) == 0;
+      // A reset for the leaver's lease alone may come first, and must get through.
+      replacing = replacing || (to_spare && carries<msg::Seal>(batch));
+      if (to_spare && carries<msg::Accept>(batch)) newcomer = to;
+      return (replacing && carries<msg::Accept>(batch)) || carries<msg::Mend>(batch) ||
              (newcomer && carries<msg::Seal>(batch));
     });
+    story.wait(2 * Story::lease);  // The copies of a leaver that passes for working would be made first.
     story.cluster().retire(keepers[leaver]);
     ASSERT_TRUE(story.wait_until([&] { return newcomer.has_value(); }, 10s));
     story.wait(10ms);
@@ -564,11 +574,12 @@ TEST(Keepers, CopiesThatOnlyStandInAQueueAreNotSentAgain) {
   const std::vector<NodeId> keepers = story.keepers();
   story.write_only_to({keepers[0], keepers[1], keepers[2]}, 7);
   ASSERT_EQ(story.read(keepers[0]), 7U);
+  story.steady();  // A keeper that seals late would be sent a copy too.
   for (const NodeId keeper : keepers) story.host(keeper).disk().latency = 600ms;
   std::size_t copies = 0;
-  story.lose([&](NodeId, NodeId, const Batch& batch) {
+  story.lose([&](NodeId from, NodeId, const Batch& batch) {
     copies += carries<msg::Mend>(batch) ? 1 : 0;
-    return false;
+    return from == keepers[2] && carries<msg::Recall>(batch);  // As the steward it would be sent none.
   });
   story.destroy(keepers[2]);
   story.host(keepers[2]).start();

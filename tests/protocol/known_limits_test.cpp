@@ -156,6 +156,7 @@ TEST(KnownLimits, DisksThatWereSlowToSealAreAwaitedForTheRecordToo) {
   const std::vector<NodeId> keepers = story.keepers();
   ASSERT_TRUE(story.write(keepers[1], 7));
   story.wait(1s);
+  story.steady();  // A leaver that seals long before the others would have the replacement called off.
   for (const NodeId slow : std::span{keepers}.last(3)) story.host(slow).disk().latency = 2 * Story::lease;
   int records = 0;
   story.lose([&](NodeId, NodeId to, const Batch& batch) {
@@ -207,6 +208,7 @@ std::pair<NodeId, NodeId> split_a_replacement(Story& story) {
   const std::set side{keepers[0], keepers[1], story.bystanders()[0]};
   EXPECT_TRUE(story.write(keepers[0], 7));
   story.wait(100ms);
+  story.steady();  // If the steward hears of the retirement last, the first reset replaces nobody.
   story.lose([side, split = false](NodeId from, NodeId to, const Batch& batch) mutable {
     split = split || carries<Step>(batch);
     return split && side.contains(from) != side.contains(to);
@@ -241,6 +243,7 @@ TEST(KnownLimits, NorDoBothSetsServeIfTheLeaverChangesSidesTwice) {
   std::set side{keepers[0], keepers[1], story.bystanders()[0]};
   ASSERT_TRUE(story.write(keepers[0], 7));
   story.wait(100ms);
+  story.steady();  // If the steward hears of the retirement last, the first reset replaces nobody.
   enum class Act : std::uint8_t { whole, split, leaver_with_new_set, leaver_back } act = Act::whole;
   story.lose([&](NodeId from, NodeId to, const Batch& batch) {
     // Each side's record begins the next act, and does not reach the leaver.

@@ -1,5 +1,6 @@
 // Load alone fences nobody, and bulk work gets out of the checkpoint's way.
 #include "../support/known_issue.h"
+#include "core/timing.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -200,17 +201,18 @@ TEST(Overload, NetworkThatFillsUpGetsNoMoreTrafficAndFencesNobody) {
 TEST(Overload, HostThatHasTimeForOnlySixtyPacketsASecondIsWaitedFor) {
   Story story{7};
   const NodeId node = story.bystanders()[0];
+  Uplinks& uplinks = story.fabric().limit({.packets_a_second = 30'000});
   Process& process = story.map(node);
   ASSERT_TRUE(story.store(process, 7));
-  story.wait(1s);
-  story.fabric().limit({.packets_a_second = 30'000}).slow_down(node, 500);
+  story.wait(1s);  // Its connections are made meanwhile.
+  uplinks.slow_down(node, 500);
   story.wait(20s);
   EXPECT_FALSE(process.fenced());
 }
 
 /// In 20 s, to a reader whose machine has suddenly become so many times slower.
-std::uint64_t packets_offered(int slowness) {
-  Story story{7};
+std::uint64_t packets_offered(int slowness, std::uint64_t seed) {
+  Story story{7, seed};
   const NodeId node = story.bystanders()[0];
   EXPECT_EQ(story.load(story.map(node)), 0U);
   Uplinks& uplinks = story.fabric().limit({.packets_a_second = 30'000});
@@ -221,8 +223,17 @@ std::uint64_t packets_offered(int slowness) {
   return uplinks.offered_to(node) - before;
 }
 
+std::uint64_t packets_offered(int slowness) {
+  constexpr std::uint64_t seeds = 8;
+  std::uint64_t sum = 0;
+  for (std::uint64_t seed = 1; seed <= seeds; ++seed) sum += packets_offered(slowness, seed);
+  return sum / seeds;
+}
+
 TEST(Overload, TheLaterAHostIsTheFewerPacketsItIsOffered) {
-  const std::uint64_t when_prompt = packets_offered(1);
+  // Each keeper's heartbeats, and TCP's acknowledgements of the host's, if the two are out of step.
+  constexpr std::uint64_t when_prompt = 2 * keeper_count * (20s / Timing{Story::lease}.heartbeat);
+  EXPECT_LE(packets_offered(1), when_prompt);
   for (const int slowness : {500, 1000, 2000}) {
     const std::uint64_t when_late = packets_offered(slowness);
     EXPECT_LT(when_late, when_prompt) << slowness;

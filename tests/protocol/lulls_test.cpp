@@ -14,7 +14,7 @@ class Lulls : public testing::Test {
       for (std::uint16_t word = 1; word < page_words; ++word)
         story.ranks[0]->store({PageId{page}, word}, scramble(page * page_words + word));
     }
-    story.wait(2 * Story::lease);
+    story.wait(3 * Story::lease);  // A checkpoint within two leases of the last waits for no lull.
     const std::uint64_t saves = counters().saves;
     bool sent = false;
     story.lose([&](NodeId, NodeId, const Batch& batch) {

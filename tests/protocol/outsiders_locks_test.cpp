@@ -26,7 +26,7 @@ TEST(OutsidersLocks, TriesAtAShardOutOfReachLeaveNothingBehind) {
   ASSERT_EQ(story.outcome(tool.call(lock)), Outcome::ok);
   ASSERT_EQ(story.outcome(tool.call(call::Unlock{lock.name})), Outcome::ok);
   story.fabric().isolate({node});
-  story.wait(Story::lease);
+  story.wait(2 * Story::lease);  // A try that leaves while the lease lasts stays until it is answered.
   for (int tries = 0; tries < 100; ++tries) ASSERT_NE(story.outcome(tool.call(lock, 1ms)), Outcome::ok);
   EXPECT_EQ(story.host(node).engine().describe().find("lock 7"), std::string::npos);
   story.fabric().heal();

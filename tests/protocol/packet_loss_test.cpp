@@ -26,6 +26,10 @@ TEST(PacketLoss, HostThatLosesMostOfItsPacketsCostsTheOthersOneFailure) {
     Process& process = story.map(lossy);
     ASSERT_TRUE(story.store(process, 1));
     story.fabric().conditions.lossy_hosts[lossy] = 50 + seed % 4 * 10;
+    // No renewal reaches it before it knows of its loss. The next story has one that does.
+    const Time knows_at = story.now() + 800ms;
+    story.lose(
+        [&, knows_at](NodeId, NodeId to, const Batch&) { return to == lossy && story.now() < knows_at; });
     EXPECT_LE(longest_write_beside(story, process) / 1ms, Story::bound / 1ms) << seed;
 
     story.fabric().conditions.lossy_hosts.clear();

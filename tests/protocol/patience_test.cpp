@@ -70,6 +70,7 @@ TEST_F(Patience, ItsLockIsKeptThroughAResetThatItHadLeftBeforeTheSilence) {
 }
 
 TEST_F(Patience, ItGrowsWithTheWorkThatWouldBeLostFromFourLeasesToAMinute) {
+  story.steady();  // In a minute, clocks drift apart by more than this story allows.
   for (const auto& [work, patience] :
        {std::pair<Duration, Duration>{1s, 4 * lease}, {20s, 20s}, {90s, 60s}}) {
     story.wait(10s);

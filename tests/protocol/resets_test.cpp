@@ -268,6 +268,8 @@ TEST(Resets, RankThatHasLeftAShardIsNotMissedThere) {
 TEST(Resets, NodeThatKeepsCausingThemIsBarredForADoublingTime) {
   for (const bool keeper : {false, true}) {
     Story story{7};
+    // A keeper forgets its own failures, and cannot be barred if a fast clock makes it the steward.
+    if (keeper) story.steady();
     const NodeId flapper = keeper ? story.keepers()[0] : story.bystanders()[0];
     const NodeId client = story.bystanders()[1];
     const auto fail_once = [&](Duration limit) {
@@ -280,8 +282,9 @@ TEST(Resets, NodeThatKeepsCausingThemIsBarredForADoublingTime) {
     for (int failure = 0; failure < 4; ++failure) ASSERT_TRUE(fail_once(100ms));
     for (const Duration bar : {1500ms, 3000ms, 6000ms, 12000ms, 24000ms, 24000ms}) {
       SCOPED_TRACE(fmt::format("keeper {}, bar {} s", keeper, seconds(bar)));
-      ASSERT_FALSE(story.store(story.map(flapper), 1, bar - 100ms));
-      ASSERT_TRUE(fail_once(500ms));
+      const Duration drift = bar / 200;  // Of the keepers' clocks, either way.
+      ASSERT_FALSE(story.store(story.map(flapper), 1, bar - drift - 100ms));
+      ASSERT_TRUE(fail_once(2 * drift + 500ms));
     }
     story.wait(35s);
     EXPECT_TRUE(fail_once(100ms));

@@ -271,6 +271,7 @@ TEST(Restart, MovedRankAdoptsNoPageOfWhichACopyWasReclaimed) {
 
 TEST(Restart, ResetForALostWriterWritesOffTheEndedAttemptsStoresAndSaysSo) {
   JobStory story;
+  story.steady();  // A keeper that recalls before it has given the writer up has the survivor save.
   ASSERT_EQ(story.resume(), 0U);
   const NodeId survivor = story.node_of(0), lost = story.node_of(1);
   ASSERT_TRUE(story.store(*story.ranks[0], 2));

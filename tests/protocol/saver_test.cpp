@@ -22,6 +22,8 @@ void start_rank(Story& story, NodeId node, std::uint64_t& rounds) {
 TEST(Saves, EachGoesToThreeDomains) {
   std::uint64_t rounds = 0;
   Story story{6, 1, 1, 2};
+  ASSERT_EQ(story.read(story.bystanders()[0]), 0U);
+  story.wait(10ms);  // A save passes over a keeper that has yet to answer for the first time.
   std::map<std::uint64_t, std::multiset<std::uint32_t>> domains;
   story.lose([&](NodeId /*from*/, NodeId to, const Batch& batch) {
     for (const Message& message : batch.casual) {

@@ -13,11 +13,19 @@ Settings with_lease(Settings settings) {
   return settings;
 }
 
+World shaken_world(std::uint64_t seed) {
+  World world{seed, std::getenv("FDSM_TRACE") != nullptr};
+  const char* shake = std::getenv("FDSM_SHAKE");
+  if (const std::uint64_t by = shake != nullptr ? std::stoull(shake) : 0; by != 0)
+    world.random = Random{world.random.next() + by};
+  return world;
+}
+
 }  // namespace
 
 Story::Story(std::size_t hosts, std::uint64_t seed, std::uint64_t shards, std::size_t domain_size,
              std::uint64_t resident_limit, Tuning tuning)
-    : world_(seed, std::getenv("FDSM_TRACE") != nullptr),
+    : world_(shaken_world(seed)),
       cluster_(world_,
                {.block_pages = 16 * shards,
                 .founders = hosts,
@@ -29,13 +37,12 @@ Story::Story(std::size_t hosts, std::uint64_t seed, std::uint64_t shards, std::s
 }
 
 Story::Story(const std::vector<Host>& founders, std::uint64_t seed, std::uint64_t shards)
-    : world_(seed, std::getenv("FDSM_TRACE") != nullptr),
+    : world_(shaken_world(seed)),
       cluster_(world_, {.block_pages = 16 * shards, .founders = founders.size(), .lease = lease}, founders) {
   boot();
 }
 
-Story::Story(Settings settings)
-    : world_(1, std::getenv("FDSM_TRACE") != nullptr), cluster_(world_, with_lease(settings), 1) {
+Story::Story(Settings settings) : world_(shaken_world(1)), cluster_(world_, with_lease(settings), 1) {
   boot();
 }
 
@@ -175,6 +182,11 @@ void Story::lose(std::function<bool(NodeId, NodeId, const Batch&)> matches) {
   fabric().tap = [matches = std::move(matches)](NodeId, NodeId, const Batch& batch) {
     return !matches(batch.from.node, batch.to.node, batch);
   };
+}
+
+void Story::steady() {
+  world_.random.steady = true;
+  for (Machine& machine : cluster_.machines()) machine.stop_drift();
 }
 
 void Story::write_only_to(const std::set<NodeId>& holders, std::uint64_t value) {

@@ -25,6 +25,7 @@ bool carries(const Batch& batch) {
 }
 
 /// The test fails if any of the simulator's own checks does. FDSM_TRACE=1 prints every message.
+/// FDSM_SHAKE=N moves the random numbers, as any change to the engine would. A story must pass with every N.
 class Story {
  public:
   /// The stories' times are written for the longest lease at which one failure may cost only `bound`.
@@ -91,6 +92,8 @@ class Story {
 
   /// Loses the batches that match, by their first sender and last receiver, so that no relay helps.
   void lose(std::function<bool(NodeId from, NodeId to, const Batch&)> matches);
+  /// From now on each kind of delay is always as long, and no clock drifts. Nothing then overtakes by chance.
+  void steady();
   void lose_nothing() { fabric().tap = nullptr; }
   /// The host and its disk are gone.
   void destroy(NodeId node);

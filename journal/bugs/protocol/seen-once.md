@@ -13,15 +13,4 @@ Each has a line in the README. None has been made to fail every time, which a te
 | A node of 400 that lent took 900 MB | Tidewater on five real nodes with 100 MB a rank, for 40 s with no checkpoint | The largest took 61 MB beside its pages. That is too little data to reach the bound on lent pages, which `EarlySaves.PageThatFindsNoMemory*` tests |
 | Memory moved between 24.5 and 30 MB in [a soak](../../runs/soak.md) | None | It was not run again |
 
-## Stories that depend on their seed
-
-All of `protocol_test` was run with four other seeds, and 19 stories failed with at least one. So a change that only moves the simulator's random numbers can fail them.
-
-| stories | cause |
-| --- | --- |
-| `Overlap.PinnedCheckpointOutlasts*`, `StoppedClock.OneThatLeapsAhead*` | Fixed: [pins](../archive/unheard-pin-is-called-gone.md) and [leaps](../locks/leap-restarts-strangers.md) |
-| `PacketLoss.HostThatLosesMost*`, `Overload.HostThatHasTimeForOnlySixty*` | Open: [late renewals](lossy-host.md#late-renewals) and [sudden slowness](sudden-slowness-fences.md) |
-| `Keepers.ReplacementThatNoSurvivor*` | The story drops the copies that the reset must make first |
-| `OutsidersLocks.TriesAtAShard*` | One try leaves while the lease still lasts, and rightly stays until it is answered |
-| `Locks.HolderWhoseHostHearsOnlyOne*` | A second reset, of 1 ms, follows 2 s later, when the keeper that the host hears gives it up |
-| The other twelve, mostly of counts and rates. In `Cuts.ASlowBridge*` a writer was fenced, and in `SlowLink.SavesLeaveRoom*` leases lapsed | Not traced |
+Stories that depend on their seed have [a page of their own](../../lucky-stories.md).
