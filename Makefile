@@ -16,8 +16,13 @@ define compile
 @cmake -S . -B "$(BUILD)" -G Ninja --log-level=WARNING -DFDSM_TESTS=$(1) $(CMAKE_FLAGS)
 @cmake --build "$(BUILD)" --parallel $(JOBS) $(2)
 endef
+define run_tests
+$(call need,build demo deb test)
+$(call compile,ON)
+@ctest --test-dir "$(BUILD)" --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 900 $(1) $(CTEST_FLAGS)
+endef
 
-.PHONY: all demo test install deb clean help
+.PHONY: all demo quick test install deb clean help
 .NOTPARALLEL:
 
 all: ## Build the command, the library and the examples
@@ -29,10 +34,11 @@ demo: ## Run the ocean-ice simulation on a local cluster, and compare it with th
 	$(call compile,OFF,--target fdsm_cli fdsm-ocean)
 	@examples/ocean/demo.sh "$(BUILD)/bin"
 
+quick: ## Build, and run only the simulated tests and the models
+	$(call run_tests,-L 'simulated|model')
+
 test: ## Build and run the tests
-	$(call need,build demo deb test)
-	$(call compile,ON)
-	@ctest --test-dir "$(BUILD)" --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 900 $(CTEST_FLAGS)
+	$(call run_tests)
 
 install: all ## Install under PREFIX: /usr/local for root, otherwise ~/.local
 	@cmake --install "$(BUILD)" --prefix "$(prefix)"

@@ -2,6 +2,11 @@
 #ifndef FDSM_HPP
 #define FDSM_HPP
 
+#if __cplusplus < 202002L
+#error \
+    "fdsm.hpp needs C++20: give -std=c++20, or link CMake's target fdsm::cxx. fdsm.h works with any standard"
+#endif
+
 #include <fdsm.h>
 
 #include <algorithm>

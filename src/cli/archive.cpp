@@ -6,6 +6,7 @@
 #include "archive/copy.h"
 #include "cli/command.h"
 #include "cli/progress.h"
+#include "system/local_time.h"
 #include "system/text.h"
 
 namespace fdsm::cli {
@@ -39,7 +40,7 @@ Result<int> list_copies(const ListingOptions& options) {
     }
     const archive::Manifest& manifest = copy.manifest;
     const std::uint32_t ranks = manifest.record.last_job.ranks;
-    fmt::print("{:<10} {:%F %T}  {:>10}  {} rank{} of {}\n", copy.step, fmt::localtime(manifest.time),
+    fmt::print("{:<10} {:%F %T}  {:>10}  {} rank{} of {}\n", copy.step, local_time(manifest.time),
                approximate_size(static_cast<double>(manifest.stored_bytes())), ranks, ranks == 1 ? "" : "s",
                printable(manifest.record.command.get()));
   }

@@ -1,5 +1,6 @@
 // fdsm where: a page's owner, epoch, readers and keepers.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <charconv>
 

@@ -32,7 +32,12 @@ set_target_properties(fdsm PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PRO
 
 include(CMakePackageConfigHelpers)
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/fdsm)
-install(TARGETS fdsm EXPORT fdsmTargets)
+# For fdsm.hpp. A program that uses only fdsm.h keeps its own standard.
+add_library(fdsm_cxx INTERFACE)
+target_link_libraries(fdsm_cxx INTERFACE fdsm)
+target_compile_features(fdsm_cxx INTERFACE cxx_std_20)
+set_target_properties(fdsm_cxx PROPERTIES EXPORT_NAME cxx)
+install(TARGETS fdsm fdsm_cxx EXPORT fdsmTargets)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE)
 install(EXPORT fdsmTargets NAMESPACE fdsm:: FILE fdsmConfig.cmake DESTINATION ${package_folder})
 write_basic_package_version_file(fdsmConfigVersion.cmake COMPATIBILITY SameMajorVersion)

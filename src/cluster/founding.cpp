@@ -10,6 +10,7 @@
 #include <set>
 #include <thread>
 
+#include <fmt/ranges.h>
 #include "cluster/identity.h"
 #include "launch/slurm/slurm.h"
 #include "launch/story.h"

@@ -3,6 +3,7 @@
 #include <set>
 #include <sstream>
 
+#include <fmt/ranges.h>
 #include "cluster/allocation.h"
 #include "cluster/last_run.h"
 #include "cluster/moving.h"

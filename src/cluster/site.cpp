@@ -6,6 +6,7 @@
 #include <climits>
 #include <map>
 
+#include <fmt/ranges.h>
 #include "cluster/allocation.h"
 #include "cluster/founding.h"
 #include "cluster/host_changes.h"

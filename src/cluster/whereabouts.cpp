@@ -6,6 +6,7 @@
 #include <set>
 #include <sstream>
 
+#include <fmt/ranges.h>
 #include "cluster/last_run.h"
 #include "config/disks.h"
 #include "launch/program_digest.h"

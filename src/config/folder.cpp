@@ -1,6 +1,7 @@
 // Making and reading the files of a cluster's folder.
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <openssl/rand.h>
 
 #include <boost/algorithm/hex.hpp>

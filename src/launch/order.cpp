@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include <fmt/ranges.h>
 #include "cluster/site.h"
 #include "launch/going_on.h"
 #include "launch/story.h"

@@ -3,11 +3,13 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cstdio>
 
 #include "core/types.h"
+#include "system/local_time.h"
 #include "system/text.h"
 
 namespace fdsm::launch {
@@ -18,7 +20,7 @@ void say(fmt::format_string<Args...> format, Args&&... args) {
   const auto now = std::chrono::system_clock::now();
   const auto milliseconds = now.time_since_epoch() / std::chrono::milliseconds{1} % 1000;
   const std::string line =
-      fmt::format("fdsm: {:%T}.{:03} {}\n", fmt::localtime(std::chrono::system_clock::to_time_t(now)),
+      fmt::format("fdsm: {:%T}.{:03} {}\n", local_time(std::chrono::system_clock::to_time_t(now)),
                   milliseconds, printable_lines(fmt::format(format, std::forward<Args>(args)...)));
   std::fputs(line.c_str(), stderr);
 }

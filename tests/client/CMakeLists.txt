@@ -37,7 +37,7 @@ add_dependencies(client_tests linked_reader loading_reader secretive_reader)
 foreach(suite Calls Mapping Ordering Guard Escapes Threads Processes Locks Descriptors FileCalls Handles Children RestoreRaces)
   string(TOLOWER client_${suite} name)
   add_test(NAME ${name} COMMAND client_tests --gtest_filter=${suite}*)
-  set_tests_properties(${name} PROPERTIES PROCESSORS 3 TIMEOUT 300)
+  set_tests_properties(${name} PROPERTIES PROCESSORS 2 TIMEOUT 300)
 endforeach()
 
 add_executable(call_site_tests call_site_test.cpp ${PROJECT_SOURCE_DIR}/src/client/call_site.cpp)

@@ -35,6 +35,16 @@ cc -std=c99 -Wall -Wextra -Werror consumer/consumer.c "${flags[@]}" \
 cmake -S consumer -B by-cmake -G Ninja -DCMAKE_PREFIX_PATH="$prefix"
 cmake --build by-cmake
 
+# A C++ project that leaves the standard to the package.
+mkdir cxx
+printf '#include <fdsm.hpp>\nint main() { fdsm::Block block; }\n' >cxx/main.cpp
+printf '%s\n' 'cmake_minimum_required(VERSION 3.20)' 'project(cxx CXX)' 'find_package(fdsm REQUIRED)' \
+  'add_executable(main main.cpp)' 'target_link_libraries(main fdsm::cxx)' >cxx/CMakeLists.txt
+cmake -S cxx -B cxx/build -G Ninja -DCMAKE_PREFIX_PATH="$prefix"
+cmake --build cxx/build
+if c++ -std=c++17 -fsyntax-only -Wfatal-errors -I"$prefix/include" cxx/main.cpp 2>refusal; then exit 1; fi
+grep -q 'needs C++20' refusal
+
 for program in ./by-pkg-config by-cmake/consumer; do
   "$prefix/bin/fdsm" run -n 2 --size 16M -- "$program" | tee output
   grep -q 'total 42$' output

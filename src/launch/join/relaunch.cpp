@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include <fmt/ranges.h>
 #include "job/presence.h"
 #include "launch/processes/nodes.h"
 #include "launch/processes/process.h"

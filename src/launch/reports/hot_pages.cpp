@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include <fmt/ranges.h>
 #include "launch/story.h"
 
 namespace fdsm::launch {

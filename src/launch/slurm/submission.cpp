@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include <fmt/ranges.h>
 #include "launch/program_digest.h"
 #include "launch/slurm/batch_input.h"
 #include "launch/slurm/slurm.h"
