@@ -32,4 +32,5 @@ def complaints(uses: dict[str, list[str]], apart: dict[str, list[str]]) -> Itera
 
 
 if __name__ == "__main__":
-    sys.exit("\n".join(complaints(**tomllib.loads((HERE / "layers.toml").read_text()))) or None)
+    table = tomllib.loads((HERE / "layers.toml").read_text())
+    sys.exit("\n".join(complaints(table["uses"], table["apart"])) or None)

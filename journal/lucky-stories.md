@@ -1,6 +1,6 @@
 # Stories that passed by their seed
 
-Status: current; three stories and two planted bugs are open.
+Status: current; two stories and two planted bugs are open.
 
 Any change to the engine moves the simulator's random numbers, and every such move failed 2 to 6 of the 745 stories. `FDSM_SHAKE=N` makes that move on purpose.
 Six shakes had shown 13 stories. Fifty shakes of the 683 quick ones showed 24 in all. Each was traced.
@@ -12,6 +12,7 @@ Six shakes had shown 13 stories. Fifty shakes of the 683 quick ones showed 24 in
 | `Resets.NodeThatKeepsCausing*` | 42 of 49 | A bar ends by each keeper's own clock. The first three admitted the flapper, it failed again, and the other two counted no strike. After a few rounds too few keepers barred it | A keeper also strikes a writer that it has turned away and that has failed since. The story now allows for the drift of 0.5% |
 | `Locks.HolderWhoseHostHearsOnlyOne*` | 15 | A keeper admitted a deaf node whose lease had a few milliseconds left, and called a second reset for it | It admits nobody whose lease ends within a sixth of a lease |
 | `KnownWaits.AlsoIfTheDisksHang*` | 4 | After half a lease of waiting for hung disks, a replacement was called off, and then waited for the same disks again. The write took 2.02 s | No second wait |
+| `KnownWaits.OneWayCutsOfOneHost*` | 2 of 2 | It searched for its known issue, and found none under some shakes | The issue was [a way that leads back](bugs/protocol/way-that-leads-back.md), and the story now demands the bound |
 
 ## The story was at fault
 
@@ -42,7 +43,6 @@ A wrong guess: waiting two leases before a retirement took three stories from 1 
 | story | why |
 | --- | --- |
 | `Cuts.ASlowBridgeIsNotFloodedEither` | `slow-bridge-is-flooded` can fence a writer. In the trace, a keeper ended its lease 1.35 s after the split, with no grace |
-| `KnownWaits.OneWayCutsOfOneHost*` | It searches for its known issue, and under some shakes finds none. It is not staged yet |
 | `CompetingRestores.SoDoThose*` | Once in 49, an addition was not served within six restores. Not traced |
 
 The planted bugs `route-sleeps-on` and `eviction-not-final` escape their stories under some shakes. Planted bugs are not shaken yet.
