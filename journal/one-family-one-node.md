@@ -1,6 +1,6 @@
 # One family, one account, one node
 
-Status: current.
+Status: current, but for stakes: see [exec-confirms.md](exec-confirms.md).
 
 It replaces the designs in [child-on-another-node.md](bugs/library/child-on-another-node.md), [parent-confirms-undone-store.md](bugs/library/parent-confirms-undone-store.md),
 [sync-after-exec.md](bugs/library/sync-after-exec.md), [exec-forgets-children.md](bugs/library/exec-forgets-children.md), [accounts-ended-with-links.md](bugs/library/accounts-ended-with-links.md),

@@ -6,6 +6,7 @@
 #include "client/connection/held_locks.h"
 #include "client/farewell.h"
 #include "client/guard/vouching.h"
+#include "client/interpose/interposed.h"
 #include "client/mapped_range.h"
 #include "client/rehearsal.h"
 #include "system/environment.h"
@@ -24,6 +25,7 @@ int attach(const char* socket, fdsm_t** out) {
     if (is_rank && outcome == Outcome::unavailable) end_process(last_error());
     return raw(outcome);
   }
+  step_in_front_of_exec();
   auto attachment = std::make_unique<Attachment>(std::move(link));
   if (const int code = join_job(*attachment, socket == nullptr); code != FDSM_OK) return code;
   attachment->link->member().catch_up();

@@ -15,9 +15,8 @@ std::shared_ptr<LedgerFile> Ledgers::open(Fd file) {
 }
 
 void Ledgers::note_store(const Program& program) {
-  const stake::Holder holder = program.channel().holder;
-  if (program.ledger) program.ledger->ledger().of(holder.pid).active = true;
-  stake::put(program.process.pid(), holder, program.channel().family_name);
+  program.channel().has_stored = true;
+  if (program.ledger) program.ledger->ledger().of(program.channel().own_pid).active = true;
 }
 
 void Ledgers::keep(const Program& program) {
@@ -26,8 +25,7 @@ void Ledgers::keep(const Program& program) {
   if (const auto known = kept_.find(pid); known != kept_.end())
     return void(known->second.file = program.ledger);
   ProcessHandle process{pid};
-  const auto exited = [this, pid, holder = program.channel().holder](std::uint32_t) {
-    stake::clear(holder);
+  const auto exited = [this, pid](std::uint32_t) {
     poller_.forget(kept_.extract(pid).mapped().process.fd());
   };
   if (process.fd() >= 0 && poller_.watch(process.fd(), EPOLLIN, exited))

@@ -3,7 +3,6 @@
 
 #include <map>
 
-#include "channel/stake.h"
 #include "programs/program.h"
 #include "system/poller.h"
 
@@ -11,7 +10,7 @@ namespace fdsm {
 
 class Ledgers {
  public:
-  explicit Ledgers(Poller& poller) : poller_(poller) { stake::sweep(); }
+  explicit Ledgers(Poller& poller) : poller_(poller) {}
 
   /// Null if that is no such file.
   [[nodiscard]] static std::shared_ptr<LedgerFile> open(Fd file);

@@ -1,4 +1,4 @@
-"""A sync or detach answers for the stores that a process made before an exec, and for its children's."""
+"""An exec, a sync or a detach answers for a process's stores, and for its children's."""
 
 import os
 import select
@@ -9,11 +9,11 @@ import unittest
 from pathlib import Path
 
 import fdsm
-from known_issue import known_issue
 from user import FDSM, UserTest, cluster, run, socket_of
 
 PROGRAM = """
-import ctypes, glob, os, resource, signal, sys, time, fdsm
+import ctypes, os, sys, time, fdsm
+from raw_exec import exec_arguments, raw_exec
 socket, *steps = sys.argv[1:]
 library, handle = ctypes.CDLL("libfdsm.so.0"), ctypes.c_void_p()  # Block.close would sync first.
 def store():
@@ -90,22 +90,22 @@ for done, step in enumerate(steps, 1):
         assert os.WIFSIGNALED(os.wait()[1])
     elif step == "store-again":
         words[0] = 43
+    elif step == "read":
+        print(fdsm.attach(socket).read(0, 1)[0], flush=True)
     elif step == "leave":
         assert library.fdsm_detach(handle) == 0
     elif step == "close":
         os.closerange(3, 1000)
     elif step == "exec":
         os.execv(sys.executable, rest)
+    elif step == "failed-exec":
+        assert ctypes.CDLL(None).execl(b"/", b"/", None) == -1
+    elif step == "raw-exec":
+        raw_exec([sys.executable, *rest[1:]])
+    elif step == "exec-by-number":
+        ctypes.CDLL(None).syscall(ctypes.c_long(59), *exec_arguments([sys.executable, *rest[1:]]))
     elif step == "spawn":
         os._exit(os.waitpid(os.posix_spawn(sys.executable, rest, os.environ), 0)[1])
-    elif step == "few-locks":
-        resource.setrlimit(10, (4096, 4096))  # RLIMIT_LOCKS
-    elif step == "reset-limit":
-        resource.setrlimit(10, (resource.getrlimit(10)[1],) * 2)
-    elif step == "lose-link":
-        os.unlink(*glob.glob(f"/dev/shm/fdsm-stake-{os.stat('/proc/self/ns/pid').st_ino}-{os.getpid()}-*"))
-    elif step == "clear-timer":
-        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
     elif step == "move":
         socket = socket.replace("node-0", "node-2")
     elif step == "pause":
@@ -152,82 +152,84 @@ class Detach(UserTest):
                 assert program.stdout is not None
                 self.assertEqual(program.stdout.readline(), "stored\n")
                 meanwhile(nodes)
-                return " ".join(program.communicate("\n")[0].split())
+                answers = program.communicate("\n")[0].split()
+                killed = abs(program.returncode) == signal.SIGKILL  # A parent passes its child's on.
+                return " ".join(answers or ["killed"] * killed)
 
     def expect_answered_for(self, steps: str) -> None:
         self.assertEqual([self.answer(steps, act) for act in (nothing, restore)], ["confirmed", "fenced"])
 
     def test_after_an_exec(self) -> None:
-        self.expect_answered_for("store exec attach detach")
+        self.expect_answered_for("store raw-exec attach detach")
 
     def test_in_a_parent_with_no_mapping(self) -> None:
         self.expect_answered_for("attach fork detach")
 
     def test_in_a_parent_after_its_exec(self) -> None:
-        self.expect_answered_for("attach fork exec attach sync")
-        self.expect_answered_for("attach fork exec exec attach detach")
+        self.expect_answered_for("attach fork raw-exec attach sync")
+        self.expect_answered_for("attach fork raw-exec raw-exec attach detach")
 
     def test_in_a_child_that_closes_its_descriptors_before_an_exec(self) -> None:
-        self.expect_answered_for("store in-child store-again close exec attach detach")
+        self.expect_answered_for("store in-child store-again close raw-exec attach detach")
 
     def test_in_a_parent_that_does_so(self) -> None:
-        self.expect_answered_for("attach fork close exec attach sync")
+        self.expect_answered_for("attach fork close raw-exec attach sync")
 
-    def test_a_node_that_does_not_know_such_a_process_fences_it_once(self) -> None:
-        for steps in "store in-child store-again", "attach fork", "few-locks attach fork":
-            steps += " close exec pause"
-            self.assertEqual(self.answer(f"{steps} move attach sync attach sync"), "fenced confirmed")
-            self.assertEqual(self.answer(f"{steps} attach sync attach sync", restart), "fenced confirmed")
+    def test_an_exec_confirms_the_stores_so_that_any_node_may_follow(self) -> None:
+        for steps in "store", "store in-child store-again close", "attach fork", "attach fork close":
+            self.assertEqual(self.answer(f"{steps} exec close pause move attach sync"), "confirmed")
+        self.assertEqual(self.answer("store exec elsewhere", nothing), "attached")
+        self.assertEqual(self.answer("store failed-exec pause attach sync"), "confirmed")
 
-    def test_also_if_it_resets_its_limits_or_has_other_files(self) -> None:
-        for steps in "store in-child store-again", "attach fork":
-            for loss in "reset-limit", "lose-link":
-                moved = f"{steps} close exec {loss} pause move attach sync attach sync"
-                self.assertEqual(self.answer(moved), "fenced confirmed")
-        steps = "attach fork close exec reset-limit pause attach sync"
-        self.assertEqual(self.answer(steps, restart), "fenced")
+    def test_and_they_are_saved_before_the_next_program_runs(self) -> None:
+        self.assertEqual(self.answer("store exec pause read", restart), "42")
 
-    def test_or_both(self) -> None:
-        for steps in "store", "store in-child store-again":
-            steps += " close exec reset-limit lose-link pause move attach sync attach sync"
-            self.assertEqual(self.answer(steps), "fenced confirmed")
+    def test_or_else_it_ends_the_process(self) -> None:
+        for steps in "store", "store in-child store-again close", "attach fork", "attach fork close":
+            self.assertEqual(self.answer(f"{steps} pause exec move attach sync"), "killed")
+        self.assertEqual(self.answer("store pause exec-by-number move attach sync"), "killed")
+        self.assertEqual(self.answer("attach fork pause exec move attach sync", restart), "killed")
+        self.assertEqual(self.answer("attach worker pause worker-syncs exec attach sync"), "killed")
 
-    def test_or_clears_its_timer_too(self) -> None:
-        answer = self.answer("store close exec reset-limit lose-link clear-timer pause move attach sync")
-        self.assertIn(answer, ("fenced", "confirmed"))
-        with known_issue("exec-loses-family"):
-            self.assertEqual(answer, "fenced")
+    def test_but_not_one_that_has_been_told_of_the_loss(self) -> None:
+        self.assertEqual(self.answer("attach fork pause sync exec move attach sync"), "fenced confirmed")
+
+    def test_nor_a_child_that_has_only_its_parents_stores(self) -> None:
+        self.assertEqual(self.answer("store in-child pause exec move attach sync"), "confirmed")
+
+    def test_a_member_answers_for_what_relatives_store_after_its_exec(self) -> None:
+        steps = "attach target exec target-stores pause attach sync"
+        self.assertEqual([self.answer(steps, act) for act in (nothing, restore)], ["confirmed", "fenced"])
 
     def test_unless_it_answers_for_nobody(self) -> None:
         for steps in "attach leave", "store in-child", "attach fork leave":
             self.assertEqual(self.answer(f"{steps} close exec move attach sync"), "confirmed")
-        self.assertEqual(self.answer("store in-child close exec attach sync"), "confirmed")
+        self.assertEqual(self.answer("store in-child close raw-exec attach sync"), "confirmed")
 
     def test_a_restart_is_told_in_a_family_that_has_closed_its_file(self) -> None:
         steps = "attach as-daemon close attach fork pause attach sync attach detach elsewhere"
         self.assertEqual(self.answer(steps, restart), "fenced confirmed attached")
 
     def test_a_loss_is_not_told_by_ending_a_child_that_maps(self) -> None:
-        self.assertEqual(self.answer("store worker exec pause worker-syncs attach sync"), "fenced")
+        self.assertEqual(self.answer("store worker raw-exec pause worker-syncs attach sync"), "fenced")
 
     def test_nor_by_fencing_a_handle_that_makes_no_call(self) -> None:
         steps = "attach worker pause worker-syncs"
         self.assertEqual(self.answer(f"{steps} detach elsewhere"), "fenced attached")
         self.assertEqual(self.answer(f"{steps} attach sync attach sync"), "fenced confirmed")
-        self.assertEqual(self.answer(f"{steps} exec attach map attach map sync"), "fenced mapped confirmed")
+        answers = self.answer(f"{steps} raw-exec attach map attach map sync")
+        self.assertEqual(answers, "fenced mapped confirmed")
         self.assertEqual(self.answer(f"{steps} sync attach sync"), "fenced confirmed")
 
     def test_one_that_has_stored_is_told_although_its_relative_was(self) -> None:
-        steps = "attach relative store exec pause relative-syncs"
+        steps = "attach relative store raw-exec pause relative-syncs"
         self.assertEqual(self.answer(f"{steps} attach sync attach sync"), "fenced fenced confirmed")
         self.assertEqual(self.answer(f"{steps} attach detach", restart), "fenced fenced")
         self.assertEqual(self.answer(f"{steps} attach sync", nothing), "confirmed confirmed")
-        steps = "store in-child store-again close exec move attach relative exec pause relative-syncs"
-        self.assertEqual(self.answer(f"{steps} attach sync"), "fenced fenced")
 
     def test_so_is_one_that_has_not_and_only_once(self) -> None:
-        steps = "attach relative fork exec pause relative-syncs"
-        for between in "", "exec", "attach in-child attach exec":
+        steps = "attach relative fork raw-exec pause relative-syncs"
+        for between in "", "raw-exec", "attach in-child attach raw-exec":
             answers = self.answer(f"{steps} attach sync {between} attach sync")
             self.assertEqual(answers, "fenced fenced confirmed")
         self.assertEqual(self.answer(f"{steps} move attach detach", restart), "fenced fenced")
@@ -238,30 +240,30 @@ class Detach(UserTest):
         self.assertEqual(self.answer(steps, restart), "fenced failed")
 
     def test_nor_does_it_write_to_that_relatives_block_before_it_is_told(self) -> None:
-        steps = "attach target store exec pause target-stores attach put attach sync"
+        steps = "attach target store raw-exec pause target-stores attach put attach sync"
         self.assertEqual(self.answer(steps, nothing), "put confirmed")
-        self.assertEqual(self.answer(steps), "")
+        self.assertEqual(self.answer(steps), "killed")
 
     def test_a_process_that_has_detached_and_closed_the_file_goes_on(self) -> None:
-        self.expect_answered_for("attach leave close store exec attach sync")
+        self.expect_answered_for("attach leave close store raw-exec attach sync")
 
     def test_another_node_is_refused_after_an_exec(self) -> None:
-        self.assertEqual(self.answer("store exec elsewhere", nothing), "refused")
-        self.assertEqual(self.answer("attach fork exec elsewhere", nothing), "refused")
-        self.assertEqual(self.answer("attach exec elsewhere", nothing), "attached")
+        self.assertEqual(self.answer("store raw-exec elsewhere", nothing), "refused")
+        self.assertEqual(self.answer("attach fork raw-exec elsewhere", nothing), "refused")
+        self.assertEqual(self.answer("attach raw-exec elsewhere", nothing), "attached")
 
     def test_a_spawned_program_is_of_no_family(self) -> None:
         self.assertEqual(self.answer("store spawn elsewhere"), "attached")
         self.assertEqual(self.answer("store spawn attach sync"), "confirmed")
 
     def test_so_is_that_of_a_child_which_has_not_used_the_block(self) -> None:
-        self.assertEqual(self.answer("store in-child exec elsewhere"), "attached")
-        self.assertEqual(self.answer("store in-child store-again exec elsewhere"), "refused")
+        self.assertEqual(self.answer("store in-child raw-exec elsewhere"), "attached")
+        self.assertEqual(self.answer("store in-child store-again raw-exec elsewhere"), "refused")
 
     def test_a_child_that_was_forked_before_the_first_attach_answers_for_itself(self) -> None:
         self.assertEqual(self.answer("fork attach sync"), "confirmed")
-        self.assertEqual(self.answer("fork exec attach sync"), "confirmed")
-        self.expect_answered_for("in-child store exec attach sync")
+        self.assertEqual(self.answer("fork raw-exec attach sync"), "confirmed")
+        self.expect_answered_for("in-child store raw-exec attach sync")
 
 
 if __name__ == "__main__":

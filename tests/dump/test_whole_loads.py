@@ -212,10 +212,11 @@ for turn in 'first', 'second':
         self.assertIn("first fenced", output)
         self.assertIn("second confirmed", output)
 
-    def test_nor_those_from_before_an_exec(self) -> None:
+    def test_nor_those_from_before_an_exec_that_has_not_confirmed_them(self) -> None:
         self.expect_one_fence_after("""
 block['wind'][0] = 5
-os.execv(sys.executable, [sys.executable, '-u', '-c', later, sys.argv[1]])
+from raw_exec import raw_exec
+raw_exec([sys.executable, '-u', '-c', later, sys.argv[1]])
 """)
 
     def test_nor_those_of_a_child_that_stored_while_its_parent_had_no_handle(self) -> None:

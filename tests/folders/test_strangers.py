@@ -2,31 +2,12 @@
 
 import os
 import stat
-import sys
 import unittest
 
-from user import FDSM, UserTest, attempt, cluster, own_subnet, run, socket_of
+from user import FDSM, UserTest, attempt, cluster, own_subnet, run
 
 OTHER = 65533
 needs_root = unittest.skipUnless(os.geteuid() == 0, "only root can make another user's files")
-
-# It plants a link with the name of its own stake.
-WRITER = f"""
-import fdsm, os, sys
-start = open("/proc/self/stat").read().rpartition(")")[2].split()[19]
-link = "/dev/shm/fdsm-stake-%d-%d-%s" % (os.stat("/proc/self/ns/pid").st_ino, os.getpid(), start)
-if len(sys.argv) == 2:
-    os.symlink("1", link)
-    os.lchown(link, {OTHER}, {OTHER})
-    os.execv(sys.executable, [*sys.orig_argv, "planted"])
-try:
-    block = fdsm.attach(sys.argv[1])
-    block.array("cells", (8,))[0] = 1
-    block.sync()
-finally:
-    if os.path.islink(link):
-        os.unlink(link)
-"""
 
 
 class Strangers(UserTest):
@@ -37,11 +18,6 @@ class Strangers(UserTest):
     def assert_refused(self, words, *command):
         status, output = attempt(FDSM, *command, "--dir", self.dir)
         self.assertEqual((status, words in output), (1, True), output)
-
-    @needs_root
-    def test_another_users_link_fences_no_program(self):
-        with cluster(self.dir, 5):
-            run(sys.executable, "-c", WRITER, socket_of(self.dir))
 
     @needs_root
     def test_root_takes_no_other_users_key(self):

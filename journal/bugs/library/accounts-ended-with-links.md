@@ -1,6 +1,6 @@
 # A node forgot unconfirmed stores when their process had no link
 
-Status: replaced by [one-family-one-node.md](../../one-family-one-node.md). Of `exec-then-another-node`, only `exec-loses-family` is open.
+Status: replaced by [one-family-one-node.md](../../one-family-one-node.md).
 
 - **Found by:** Independent tests of the core and of recent fixes.
 - **How it showed:** After another's restore had undone a store, a sync succeeded: in a process that had called `exec` since, and in a parent that attached after its child's store was saved.

@@ -1,6 +1,6 @@
 # A detach with no mapping confirmed stores that were not saved
 
-Status: replaced by [one-family-one-node.md](../../one-family-one-node.md). Of `exec-then-another-node`, only `exec-loses-family` is open.
+Status: replaced by [one-family-one-node.md](../../one-family-one-node.md).
 
 - **Found by:** An independent test of the library.
 - **How it showed:** A process stored, called `exec`, attached and detached. Its node was killed, and the stores were gone. 0.2.0 did the same.

@@ -10,10 +10,10 @@
 #include <csignal>
 
 #include "channel/ledger.h"
-#include "channel/stake.h"
 #include "client/connection/family_file.h"
 #include "client/connection/held_locks.h"
 #include "client/connection/node_link.h"
+#include "system/files.h"
 #include "system/robust_mutex.h"
 #include "system/unix_socket.h"
 
@@ -65,14 +65,32 @@ constinit std::atomic<pid_t> worker{0};  ///< This process, if it serves its par
 constinit std::atomic<pid_t> master{0};
 constinit std::atomic<bool> between_tasks{false};  ///< That worker has detached its last handle.
 
-constinit stake::Holder holder;  ///< This process, while it has a record.
+/// One process since the machine started, through any exec. Without /proc, only the pid tells.
+struct Identity {
+  pid_t pid = 0;
+  std::size_t hash = 0;
+
+  [[nodiscard]] static Identity own() {
+    constexpr int fields_before_start = 20;
+    Identity identity{::getpid(), static_cast<std::size_t>(::getpid())};
+    const std::string status = read_file("/proc/self/stat").value_or("");
+    struct stat space{};
+    if (status.empty() || ::stat("/proc/self/ns/pid", &space) != 0) return identity;
+    std::size_t at = status.rfind(')');
+    for (int field = 0; field < fields_before_start; ++field) at = status.find(' ', at) + 1;
+    boost::hash_combine(identity.hash, space.st_ino);
+    boost::hash_combine(identity.hash, status.substr(at, status.find(' ', at) - at));
+    return identity;
+  }
+};
+
+constinit Identity identity;                   ///< This process, while it has a record.
+constinit std::atomic<pid_t> has_attached{0};  ///< This process, if the program has had a handle in it.
 
 /// The ledger's entries are shared by pids that are far apart, or in different namespaces.
 std::uint64_t told_of(Time loss) {
-  std::uint64_t hash = static_cast<std::uint64_t>((loss - Time{}).count());
-  for (const std::uint64_t word :
-       {holder.pid_namespace, holder.start, static_cast<std::uint64_t>(holder.pid)})
-    boost::hash_combine(hash, word);
+  std::size_t hash = identity.hash;
+  boost::hash_combine(hash, (loss - Time{}).count());
   return hash;
 }
 
@@ -83,7 +101,7 @@ bool has_missed_a_loss() { return record.load()->ledger.lost.load() > answered.l
 void note_what_was_told() {
   Ledger& ledger = record.load()->ledger;
   if (const Time loss = ledger.lost; loss != Time{} && loss <= answered.load())
-    ledger.of(holder.pid).told = told_of(loss);
+    ledger.of(identity.pid).told = told_of(loss);
 }
 
 bool has_stores() { return record.load()->ledger.open() || record.load()->stores_unseen; }
@@ -106,7 +124,7 @@ constinit std::atomic<bool> has_forked{false};
   new (&finding) std::mutex;
   if (links == 0) return leave();
   mark_as_member(descriptor());
-  holder = stake::Holder::self();
+  identity = Identity::own();
   note_what_was_told();
 });
 
@@ -128,10 +146,7 @@ Result<> adopt(Fd found) {
 }
 
 /// It stays a member through an exec.
-void activate(Record& family) {
-  family.ledger.of(::getpid()).active = true;
-  stake::put(holder.pid, holder, family.name);
-}
+void activate(Record& family) { family.ledger.of(::getpid()).active = true; }
 
 bool is_attached_only_to(Record& family, std::uint64_t node_start) {
   const auto elsewhere = [&](Entry& entry) { return entry.counts() && entry.node_start != node_start; };
@@ -158,7 +173,6 @@ Result<> find(Fd offered, std::uint64_t node_start) {
   // A worker with nothing left to answer for chooses anew, since its next task may be on another node.
   if (between_tasks.exchange(false) && links == 0 && record != nullptr) {
     offered = {};
-    stake::withdraw(holder);
     end_visit();
   }
   if (record != nullptr) {
@@ -168,27 +182,24 @@ Result<> find(Fd offered, std::uint64_t node_start) {
       hold(std::move(offered));
     return {};
   }
-  holder = stake::Holder::self();
-  const bool at_stake = stake::held(holder);
+  identity = Identity::own();
   std::array files{Fd{kept_by_exec()}, std::move(offered)};
   for (Fd& found : files) {
     if (!found) continue;
     FDSM_TRY(adopt(std::move(found)));
     Record& family = *record;
-    const Ledger::Process& own = family.ledger.of(holder.pid);
-    if (at_stake ? stake::held(holder, family.name) : own.active.load()) {
+    const Ledger::Process& own = family.ledger.of(identity.pid);
+    if (own.active) {
       if (const Time loss = family.ledger.lost; own.told == told_of(loss)) raise_to(answered, loss);
       return {};
     }
     leave();
   }
-  if (!at_stake && visit_parent(node_start)) return {};
+  if (visit_parent(node_start)) return {};
   auto fresh = create_memory_file(file_name, sizeof(Record));
   FDSM_TRY(fresh);
   FDSM_TRY(adopt(std::move(*fresh)));
   record.load()->name = random_name();
-  // What became of the old family's stores cannot be told. To a node with no account of them, they are lost.
-  if (at_stake) record.load()->ledger.stored = Time{1};
   return {};
 }
 
@@ -234,9 +245,6 @@ Member::~Member() {
   if (!counted_) return;
   const std::lock_guard lock{finding};
   --links;
-  if (entry_ == nullptr) return;
-  if (!has_stores() && !has_missed_a_loss() && std::ranges::none_of(record.load()->in_use(), &Entry::counts))
-    stake::withdraw(holder);
 }
 
 Result<> Member::enter(Fd offered) {
@@ -266,7 +274,8 @@ Result<> Member::enter(Fd offered) {
   // activates it.
   lock.lock();
   if (link_.role() != NodeLink::Role::heir || !link_.channel().seen_by_node) activate(family);
-  link_.channel().holder = holder;
+  if (link_.role() != NodeLink::Role::heir) has_attached = identity.pid;
+  link_.channel().own_pid = identity.pid;
   link_.channel().family_name = family.name;
   link_.channel().process_name = process_name();
   return {};
@@ -339,11 +348,11 @@ bool Member::has_lost_stores() const {
   return link_.channel().came_after_loss || ledger.lost.load() > ledger.settled.load();
 }
 
-void before_exec() {
+const char* creditor(const NodeLink* mapper) {
   Record* const family = record;
-  // Its node has put the rest of a stake for a child that has only stored.
-  if (family != nullptr && holder.pid == ::getpid() && links != 0 && stake::is_in_limit(holder, family->name))
-    stake::carry(family->name);
+  if (family == nullptr || identity.pid != ::getpid() || (between_tasks && links == 0)) return nullptr;
+  const bool answers = has_attached == identity.pid || (mapper != nullptr && mapper->channel().has_stored);
+  return answers && (has_stores() || has_missed_a_loss()) ? family->home.socket.data() : nullptr;
 }
 
 void serve_parent(int eldest) {

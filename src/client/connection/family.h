@@ -3,8 +3,9 @@
 // locks has all its handles on one node.
 //
 // What it must know of itself lies in a memory file, which fork shares. An exec keeps it, but a child
-// that had neither attached nor stored then starts a family of its own. A spawned worker takes the file from
-// its parent, and is a guest until it has detached.
+// that had neither attached nor stored then starts a family of its own. Nothing that an exec keeps is safe
+// from the next program, so the stores are confirmed first. A spawned worker takes the file from its parent,
+// and is a guest until it has detached.
 #pragma once
 
 #include <atomic>
@@ -63,8 +64,10 @@ class Member {
   Time stored_before_{};  ///< Names the family's stores when it entered.
 };
 
-/// Safe in a signal handler, and in a child of vfork.
-void before_exec();
+/// The socket of the node that has yet to confirm stores for which this process answers, or null. A child of
+/// fork answers for none until it has attached or stored. `mapper` is the link of its mapping, if any. Safe
+/// in a signal handler, and in a child of vfork.
+[[nodiscard]] const char* creditor(const NodeLink* mapper);
 /// Makes this process such a worker, of a forebear up to `eldest`.
 void serve_parent(int eldest);
 /// A call on that channel has confirmed the stores of that name, or told of their loss.

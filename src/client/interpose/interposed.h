@@ -22,6 +22,8 @@ namespace fdsm {
 
 /// Likewise for the calls that end processes or run commands, which a rank needs even if it maps nothing.
 void step_in_front_of_exits();
+/// Of those, the ones that any process needs once it has attached.
+void step_in_front_of_exec();
 
 /// For the libraries that pin memory, which a program may have linked or loaded before this one.
 void step_in_front_of_pinners();
@@ -77,6 +79,8 @@ long futex_call(const Arguments& arguments);
 
 /// Nothing unless the call could keep the guard's signal from a thread.
 std::optional<long> call_with_mask(long number, Arguments arguments);
+/// Nothing unless it is an exec.
+std::optional<long> exec_call(long number, const Arguments& arguments);
 /// Nothing unless it is a file call with a buffer in the block.
 std::optional<long> file_call_on_block(long number, const Arguments& arguments);
 /// Advice on the block that changes no byte, so that it is as right to do nothing.

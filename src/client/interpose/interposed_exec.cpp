@@ -1,13 +1,17 @@
+// Confirms the family's stores before an exec, since the next program may know nothing of them.
 // Notes that a rank's process leaves by exec. An older kernel would not let its node tell that from a kill.
 #include <alloca.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstdarg>
 
 #include "client/commands.h"
-#include "client/connection/family.h"
+#include "client/connection/caller.h"
+#include "client/connection/confirmation.h"
 #include "client/farewell.h"
 #include "client/interpose/interposed.h"
+#include "client/mapping.h"
 
 namespace fdsm {
 namespace {
@@ -23,9 +27,34 @@ constinit Next<int(int, const char*, Strings, Strings, int)> next_execveat{"exec
   look_up_early(next_execve, next_execvpe, next_fexecve, next_execveat);
 }
 
-template <class Function, class... Argument>
-int leave_by(Next<Function>& exec, Argument... arguments) {
-  family::before_exec();
+bool syncs(NodeLink& link) {
+  const auto whole = Caller::Whole::to_the_end(link);
+  Confirmation confirmation;
+  return confirmation.end_with(raw(Caller{link, {}}.make(call::Sync{}))) == raw(Outcome::ok);
+}
+
+/// Another thread may be detaching any handle of the program's, so a process with no mapping opens its own.
+bool syncs_at(const char* socket) {
+  Outcome outcome{};
+  const auto link = NodeLink::open(socket, outcome, Timeout{});
+  if (link) link->member().catch_up();
+  return link && syncs(*link);
+}
+
+void confirm_or_end() {
+  const Mapping* const mapping = Mapping::current();
+  NodeLink* const mapper = mapping != nullptr ? &mapping->link() : nullptr;
+  const char* const socket = family::creditor(mapper);
+  if (socket == nullptr) return;
+  const Uncancellable whole;
+  if (mapper != nullptr && !mapper->has_its_files()) mapper->end();
+  if (!(mapper != nullptr ? syncs(*mapper) : syncs_at(socket)))
+    end_process("it called exec, and its family's stores may have been lost: ", last_error());
+}
+
+template <class Exec, class... Argument>
+int leave_by(Exec& exec, Argument... arguments) {
+  confirm_or_end();
   note_command(::getpid());
   Farewell* const farewell = own_farewell();
   if (farewell != nullptr) farewell->left = true;
@@ -52,6 +81,12 @@ int leave_with_list(Next<Function>& exec, const char* program, const char* first
 }
 
 }  // namespace
+
+std::optional<long> exec_call(long number, const Arguments& arguments) {
+  if (number != SYS_execve && number != SYS_execveat) return std::nullopt;
+  const auto call = [&] { return static_cast<int>(unchecked_syscall(number, arguments)); };
+  return leave_by(call);
+}
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {

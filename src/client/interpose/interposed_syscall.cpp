@@ -60,6 +60,7 @@ long checked(long number, const Arguments& arguments) {
   const auto call = [&] { return unchecked_syscall(number, arguments); };
   // Also before the block is mapped, since a mask lasts.
   if (const std::optional<long> result = call_with_mask(number, arguments)) return *result;
+  if (const std::optional<long> result = exec_call(number, arguments)) return *result;
   if (number == SYS_process_vm_readv || number == SYS_process_vm_writev)
     return copy_between_processes(number, arguments);
   if (forks(number, arguments)) {

@@ -247,10 +247,14 @@ void wait_for_loader() { ::dlclose(::dlopen(nullptr, RTLD_LAZY)); }
 
 bool divert(std::span<const Route> routes) { return divert(routes, {}); }
 
+void step_in_front_of_exec() {
+  [[maybe_unused]] static const bool done = divert_libc(
+      std::array{"execve", "execveat", "fexecve", "execv", "execvp", "execvpe", "execl", "execle", "execlp"});
+}
+
 void step_in_front_of_exits() {
-  [[maybe_unused]] static const bool done =
-      divert_libc(std::array{"_exit", "kill", "killpg", "raise", "execve", "execveat", "fexecve", "execv",
-                             "execvp", "execvpe", "execl", "execle", "execlp"});
+  [[maybe_unused]] static const bool done = divert_libc(std::array{"_exit", "kill", "killpg", "raise"});
+  step_in_front_of_exec();
 }
 
 bool step_in_front_of_libc() {
