@@ -36,7 +36,10 @@ void bind_to_present_versions(std::optional<std::uintptr_t> address = {});
 [[nodiscard]] void* next_definition(const char* name);
 /// For the OpenMP runtimes and copies of libatomic that are loaded.
 void step_in_front_of_openmp();
-/// Steps in front of both kinds, and of those that are loaded later.
+/// For GPUs' drivers and runtimes, and for MPI. Each looks at the object at `address`, or else at all.
+void step_in_front_of_gpus(std::optional<std::uintptr_t> address = {});
+void step_in_front_of_mpi(std::optional<std::uintptr_t> address = {});
+/// Steps in front of all these kinds, and of those that are loaded later.
 void follow_loading();
 
 /// The process runs a command. See job/opened_files.h. Safe in a child of vfork.
@@ -61,6 +64,8 @@ struct Route {
 using Arguments = std::array<std::uintptr_t, 6>;
 [[nodiscard]] bool admits_change_of_mapping(long number, const Arguments& arguments);
 [[nodiscard]] bool admits_pinning(long number, const Arguments& arguments);
+/// For a call that would pin the block. Returns false.
+bool refuse_registration(std::string_view what);
 
 /// Swaps the function of a SIGEV_THREAD notification for one that first gives its thread a timer.
 [[nodiscard]] bool relay_notification(sigevent& event);

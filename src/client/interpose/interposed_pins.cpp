@@ -20,10 +20,6 @@ using Word = std::uintptr_t;
 
 constexpr std::int64_t most_registered_buffers = 1 << 14;
 
-bool refuse_registration(std::string_view what) {
-  return refuse(EFAULT, what, ", since stores to pinned pages would be lost; use other memory, and copy");
-}
-
 bool refuse_asynchronous_read() { return refuse_registration("an asynchronous read into the block"); }
 
 bool admits_registration(Word list, Word count) {
@@ -194,6 +190,10 @@ void add_bindings(const LoadedObject& caller, const LoadedObject& copy, std::vec
 }
 
 }  // namespace
+
+bool refuse_registration(std::string_view what) {
+  return refuse(EFAULT, what, ", since stores to pinned pages would be lost; use other memory, and copy");
+}
 
 void step_in_front_of_pinners() {
   std::vector<Route> routes;

@@ -227,6 +227,8 @@ void follow_loading() {
     ::dlopen(self.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_GLOBAL);
   step_in_front_of_pinners();
   step_in_front_of_openmp();
+  step_in_front_of_gpus();
+  step_in_front_of_mpi();
   wait_for_loader();  // A thread that is loading may have come first to a runtime.
 }
 
@@ -238,7 +240,9 @@ extern "C" void __gmon_start__() {  // NOLINT(*-reserved-identifier,*-identifier
   if (constructed) bind_to_present_versions(caller);
   if (constructed) bind_to_own_pinners(caller);
   if (constructed) gates::set_up();
+  if (constructed) step_in_front_of_gpus(caller);
   if (follows_loading) step_in_front_of_openmp();
+  if (follows_loading) step_in_front_of_mpi(caller);
 }
 
 bool bind_slot(const Address* slot, void* function) { return Diversion{}.overwrite(slot, word(function)); }

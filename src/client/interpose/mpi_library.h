@@ -1,0 +1,73 @@
+// The program's MPI, which the library is not built against.
+#pragma once
+
+#include "client/interpose/stand_ins.h"
+
+namespace fdsm {
+
+/// What differs between the two binary interfaces.
+struct MpiInterface {
+  std::size_t handle_bytes;
+  std::size_t status_ints;
+  std::size_t error_in_status;
+  std::uintptr_t no_status;
+  std::uintptr_t in_place;
+  int root;  ///< MPI_ROOT
+  int truncated;
+  int pending;
+
+  [[nodiscard]] std::uintptr_t handle(std::uintptr_t array, std::size_t index = 0) const {
+    return handle_bytes == sizeof(std::uint32_t) ? at<std::uint32_t>(array)[index]
+                                                 : at<std::uintptr_t>(array)[index];
+  }
+};
+
+inline constexpr MpiInterface open_mpi{.handle_bytes = 8,
+                                       .status_ints = 6,
+                                       .error_in_status = 2,
+                                       .no_status = 0,
+                                       .in_place = 1,
+                                       .root = -4,
+                                       .truncated = 15,
+                                       .pending = 19};
+/// Also Intel's, Cray's and MVAPICH.
+inline constexpr MpiInterface mpich{.handle_bytes = 4,
+                                    .status_ints = 5,
+                                    .error_in_status = 4,
+                                    .no_status = 1,
+                                    .in_place = UINTPTR_MAX,
+                                    .root = -3,
+                                    .truncated = 14,
+                                    .pending = 18};
+
+/// Room for the status of either.
+using MpiStatus = std::array<std::uint64_t, 4>;
+
+struct MpiLibrary {
+  /// Nothing unless that object is an MPI of either interface.
+  [[nodiscard]] static std::optional<MpiLibrary> in(const LoadedObject& object);
+
+  /// Both only while MPI is running.
+  [[nodiscard]] std::uintptr_t world() const;
+  [[nodiscard]] std::uintptr_t byte_type() const;
+
+  const MpiInterface* interface = nullptr;
+  Foreign initialized, finalized, is_thread_main, query_thread, iprobe;
+  Foreign comm_rank, comm_size, comm_remote_size, comm_test_inter;
+  Foreign type_size, type_extent, type_true_extent, type_dup, type_free, pack, unpack;
+  Foreign get_elements, test_cancelled, request_get_status, error_class;
+  /// Null but in Open MPI, whose handles are pointers.
+  std::uintptr_t (*comm_f2c)(int) = nullptr;
+  std::uintptr_t (*type_f2c)(int) = nullptr;
+  std::uintptr_t (*win_f2c)(int) = nullptr;
+};
+
+/// Calls a function whose last argument is a place for an int, and gives that.
+template <class... Word>
+int answer_of(Foreign question, Word... words) {
+  int answer = 0;
+  question({static_cast<std::uintptr_t>(words)..., word(&answer)});
+  return answer;
+}
+
+}  // namespace fdsm

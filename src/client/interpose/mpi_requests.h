@@ -1,0 +1,29 @@
+// The receives into the block that MPI has yet to complete. Each is delivered by the call that tells the
+// program of its completion.
+#pragma once
+
+#include "client/interpose/mpi_landing.h"
+
+namespace fdsm::mpi_requests {
+
+enum class Kind : std::uint8_t { message, persistent, collective };
+
+/// `place` holds the handle of a request that has just been made.
+void follow(const MpiLibrary& mpi, std::uintptr_t place, Kind kind, std::unique_ptr<MpiLanding> landing);
+
+/// Where a wait or a test has its arguments. Zero for one that it lacks.
+struct Completion {
+  std::size_t requests = 0;  ///< A count comes before it, unless it is first.
+  std::size_t statuses = 0;
+  std::size_t flag = 0;
+  std::size_t index = 0;
+  std::size_t indices = 0;  ///< Their count comes before it.
+};
+
+/// These make the call, and return its code.
+int complete(const MpiLibrary& mpi, const Completion& form, Foreign original, CallWords words);
+int get_status(const MpiLibrary& mpi, Foreign original, CallWords words);
+/// Ends the process if the receive is under way, since no call would deliver it.
+int release(const MpiLibrary& mpi, Foreign original, CallWords words);
+
+}  // namespace fdsm::mpi_requests

@@ -1,0 +1,29 @@
+"""MPI receives into the block what it would into ordinary memory, and is never given the block itself."""
+
+import os
+
+from user import BUILD, UserTest, attempt, cluster, socket_of
+
+MPIRUN = f"{os.environ['MPIEXEC']} --allow-run-as-root --oversubscribe --bind-to none"
+MPIRUN += " --mca btl self,vader --mca mpi_yield_when_idle 1 -n 3"
+
+
+class MpiReceives(UserTest):
+    def setUp(self):
+        super().setUp()
+        self.socket = socket_of(self.enterContext(cluster(self.folder / "cluster", 5, "16M")))
+
+    def receive(self, argument):
+        return attempt(*MPIRUN.split(), BUILD / "bin/test-mpi-receiver", self.socket, argument)
+
+    def test_every_call_against_ordinary_memory(self):
+        for seed in 1, 2:
+            status, output = self.receive(seed)
+            self.assertEqual((status, output.count("agrees")), (0, 3), output)
+        if "after 0 copies" in output:
+            self.skipTest("MPI does not have the kernel copy here, so nothing stood for a device")
+
+    def test_a_receive_that_is_freed_while_it_is_under_way_is_refused(self):
+        status, output = self.receive("frees")
+        self.assertNotEqual(status, 0)
+        self.assertIn("has freed the request", output)
