@@ -22,7 +22,7 @@ $(call compile,ON)
 @ctest --test-dir "$(BUILD)" --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 900 $(1) $(CTEST_FLAGS)
 endef
 
-.PHONY: all demo quick test install deb clean help
+.PHONY: all demo quick test transcripts install deb clean help
 .NOTPARALLEL:
 
 all: ## Build the command, the library and the examples
@@ -40,6 +40,10 @@ quick: ## Build, and run only the simulated tests and the models
 test: ## Build and run the tests
 	$(call run_tests)
 
+transcripts: ## Renew the protocol's pinned transcripts, after a change to it
+	$(call need,build demo deb test)
+	$(call compile,ON,--target renew-transcripts)
+
 install: all ## Install under PREFIX: /usr/local for root, otherwise ~/.local
 	@cmake --install "$(BUILD)" --prefix "$(prefix)"
 	@if [ -z "$(DESTDIR)" ] && [ "$(prefix)" = /usr/local ]; then PATH="$$PATH:/sbin" ldconfig; fi
@@ -54,4 +58,4 @@ clean: ## Remove what was compiled
 	@if [ -f "$(BUILD)/build.ninja" ]; then cmake --build "$(BUILD)" --target clean; fi
 
 help: ## List these targets
-	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-8s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-12s %s\n", $$1, $$2 }' Makefile

@@ -60,6 +60,7 @@ void FakeDisk::commit(std::uint64_t ticket) {
     when_there_is_room([this, ticket, entries] {
       if (failed_) return machine_.input().disk_failed();
       make_durable(entries);
+      ++syncs_;
       machine_.input().committed(ticket);
     });
   });

@@ -76,6 +76,8 @@ class FakeDisk final : public Disk {
   /// Commits and loads wait until there is room again, and the keeper is told both times.
   void fill() { full_ = true; }
   void make_room();
+  /// How many commits have ended.
+  [[nodiscard]] std::uint64_t syncs() const { return syncs_; }
   /// Rotten ones too.
   [[nodiscard]] std::size_t live_versions() const { return live_.size(); }
   [[nodiscard]] bool failed() const { return failed_; }
@@ -103,6 +105,7 @@ class FakeDisk final : public Disk {
   std::set<Handle> live_;
   std::set<Handle> rotten_;
   std::uint64_t last_ticket_ = 0;
+  std::uint64_t syncs_ = 0;
   Time busy_until_{};
   bool intact_ = true;
   bool first_start_ = true;

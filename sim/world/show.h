@@ -1,4 +1,5 @@
-// Messages and calls in words, for traces. Aggregates print field by field, in the order of their headers.
+// Messages and calls in words, for traces. A field that has its default value is left out, unless it
+// is an enumeration or an id.
 #pragma once
 
 #include <string>
@@ -16,6 +17,9 @@ namespace fdsm::sim {
 [[nodiscard]] std::string show(const Era& era);
 /// Everything but its messages.
 [[nodiscard]] std::string show_header(Batch batch);
+
+/// Its kind, with the pages and shards that it names and the flags that it sets, but no other number.
+[[nodiscard]] std::string outline(const Message& message);
 
 /// The name of the alternative of Message with that index, such as "Grant".
 [[nodiscard]] std::string message_name(std::size_t index);

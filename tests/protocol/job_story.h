@@ -15,6 +15,9 @@ class JobStory : public Story {
   explicit JobStory(std::size_t hosts = 9, std::uint64_t resident_limit = Settings{}.resident_limit,
                     std::uint64_t shards = 1);
   explicit JobStory(const Settings& settings) : Story(settings) { cluster().on_start = nullptr; }
+  JobStory(const Settings& settings, Random random) : Story(settings, random) {
+    cluster().on_start = nullptr;
+  }
 
   /// Starts the next attempt, and gives the step that it restores. By default its two ranks keep no shard.
   std::optional<std::uint64_t> resume(std::vector<NodeId> nodes = {});

@@ -53,6 +53,12 @@ void Story::boot() {
   EXPECT_TRUE(becomes_whole(NodeId{0}));
 }
 
+Story::Story(const Settings& settings, Random random)
+    : world_(0, std::getenv("FDSM_TRACE") != nullptr), cluster_(world_, with_lease(settings), 1) {
+  world_.random = random;
+  boot();
+}
+
 Story::~Story() {
   EXPECT_EQ(world_.violation(), std::nullopt);
   cluster_.describe();

@@ -41,6 +41,8 @@ class Story {
   Story(const std::vector<Host>& founders, std::uint64_t seed, std::uint64_t shards);
   /// With the stories' own lease.
   explicit Story(Settings settings);
+  /// The same, with those random numbers from the start.
+  Story(const Settings& settings, Random random);
   ~Story();
 
   [[nodiscard]] Cluster& cluster() { return cluster_; }
