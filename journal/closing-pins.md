@@ -23,7 +23,7 @@ Requests that are complete from the start share one handle, so those are deliver
 Windows and `MPI_Get` are left. A window must be the block itself, and works today wherever MPI uses `process_vm_writev`. Neighbourhood collectives and MPI 4's calls could join the table.
 
 The test draws counts and datatypes for each call and each kind of wait, and compares the block with ordinary memory. Its own `process_vm_readv` stands for the device, and fails if it is given the block.
-No real XPMEM, KNEM or network card was at hand. The copy was not timed.
+It runs on Open MPI 4.1, and passed by hand on MPICH 5.0. No real XPMEM, KNEM or network card was at hand. The copy was not timed.
 
 ## GPUs
 

@@ -9,6 +9,7 @@ import unittest
 from pathlib import Path
 
 import fdsm
+from known_issue import known_issue
 from user import FDSM, UserTest, cluster, run, socket_of
 
 PROGRAM = """
@@ -200,6 +201,12 @@ class Detach(UserTest):
     def test_a_member_answers_for_what_relatives_store_after_its_exec(self) -> None:
         steps = "attach target exec target-stores pause attach sync"
         self.assertEqual([self.answer(steps, act) for act in (nothing, restore)], ["confirmed", "fenced"])
+
+    def test_another_node_answers_for_a_process_that_has_closed_its_files_before_a_raw_exec(self) -> None:
+        answer = self.answer("attach fork close raw-exec pause move attach sync")
+        self.assertIn(answer, ("fenced", "confirmed"))
+        with known_issue("exec-loses-family"):
+            self.assertEqual(answer, "fenced")
 
     def test_unless_it_answers_for_nobody(self) -> None:
         for steps in "attach leave", "store in-child", "attach fork leave":

@@ -1,6 +1,6 @@
 # A process could shed its family
 
-Status: fixed by [exec-confirms.md](../../exec-confirms.md), which replaces the marks below.
+Status: fixed by [exec-confirms.md](../../exec-confirms.md), which replaces the marks below, but for an `exec` by a raw system call.
 
 **Found by** the project's own review of [families](../../one-family-one-node.md).
 
@@ -12,6 +12,6 @@ Status: fixed by [exec-confirms.md](../../exec-confirms.md), which replaces the 
 
 **Why no more is possible.** The new node may be of another cluster, so only the process can bring the news. Whatever an ordinary process can put into its own state, it can take out again. One that clears this timer too is like a spawned program. Both histories were run: the same steps after a store that a restore undoes, and after none. Each sync was confirmed, which is right for the second. A mark that the old node kept under the pid was not built, since another namespace hides it as another `/dev/shm` does.
 
-**Test.** `client_detach`.
+**Test.** `client_detach`, with `exec-loses-family` for the rest.
 
 **Cost.** `getitimer` shows that interval.
