@@ -1,6 +1,6 @@
 # Rehearsals
 
-Status: in use.
+Status: current.
 
 **Problem.** Five wrong answers are a program's own mistakes, whose calls are those of a sound program (see
 [programs that look alike](programs-that-look-alike.md)). A forgotten variable makes no call at all. Only a comparison of an unbroken run with a restarted one shows them.

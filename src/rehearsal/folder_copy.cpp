@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <functional>
 #include <vector>
 
 #include "config/config.h"
@@ -36,13 +37,13 @@ fs::path target_in_copy(const fs::path& link, const fs::path& folder) {
   return !stays && job::lies_within(end, folder) ? end.lexically_relative(link.parent_path()) : target;
 }
 
-void copy_entries(const std::vector<fs::directory_entry>& entries, const fs::path& folder,
-                  const fs::path& to) {
+void copy_entries(const std::vector<fs::directory_entry>& entries, const fs::path& folder, const fs::path& to,
+                  const std::function<fs::path(const fs::path&)>& target_of) {
   fs::create_directories(to);
   for (const fs::directory_entry& entry : entries) {
     const fs::path copy = to / entry.path().lexically_relative(folder);
     if (entry.is_symlink()) {
-      fs::create_symlink(target_in_copy(entry, folder), copy);
+      fs::create_symlink(target_of(entry), copy);
     } else if (entry.is_directory()) {
       fs::create_directory(copy);
     } else if (entry.is_regular_file()) {
@@ -89,7 +90,8 @@ Result<> copy_working_folder(const fs::path& folder, const fs::path& root, const
                     "links to large inputs, or raise --copy-limit",
                     folder.string(), format_size(most_bytes)));
   }
-  copy_entries(entries, folder, root / folder.relative_path());
+  copy_entries(entries, folder, root / folder.relative_path(),
+               [&](const fs::path& link) { return target_in_copy(link, folder); });
   link_surroundings(folder, root);
   return {};
 } catch (const fs::filesystem_error& error) {
@@ -97,7 +99,9 @@ Result<> copy_working_folder(const fs::path& folder, const fs::path& root, const
 }
 
 Result<> copy_again(const fs::path& root, const fs::path& to) try {
-  copy_entries({fs::recursive_directory_iterator{root}, {}}, root, to);
+  // No link is followed, since one to the surroundings may lead to a mount that does not answer.
+  copy_entries({fs::recursive_directory_iterator{root}, {}}, root, to,
+               [](const fs::path& link) { return fs::read_symlink(link); });
   return {};
 } catch (const fs::filesystem_error& error) {
   return fail_to_copy(error, root);
