@@ -33,19 +33,11 @@ class DigestList {
       if (premises->tiled()) ARRAYS_TRY(add_tiled(array));
       if (!premises->tiled()) plain.push_back(array);
     }
-    const std::uint64_t shard_bytes = self_.link->layout().shard_pages() * page_size;
-    for (std::uint64_t shard = 0; shard * shard_bytes < self_.size(); ++shard) {
-      // Most of a large block has never been touched.
-      const auto stock = arrays::ask(*self_.link, call::Stocktake{static_cast<ShardId>(shard)}, {});
-      ARRAYS_TRY(stock);
-      for (std::uint64_t index = 0; stock->bytes && index * page_size < shard_bytes; ++index) {
-        const std::uint64_t offset = shard * shard_bytes + index * page_size;
-        const bool used = ((*stock->bytes)[index / 8] >> (index % 8) & std::byte{1}) != std::byte{0};
-        if (!used || offset >= self_.size()) continue;
-        const arrays::Array* const array = arrays::array_at(plain, offset);
-        if (array != nullptr || arrays::array_at(*all, offset) == nullptr)
-          ARRAYS_TRY(add_page(array, offset));
-      }
+    const auto used = used_pages();
+    ARRAYS_TRY(used);
+    for (const std::uint64_t offset : *used) {
+      const arrays::Array* const array = arrays::array_at(plain, offset);
+      if (array != nullptr || arrays::array_at(*all, offset) == nullptr) ARRAYS_TRY(add_page(array, offset));
     }
     return {};
   }
@@ -53,6 +45,29 @@ class DigestList {
   std::string entries;
 
  private:
+  /// Their offsets. Most of a large block has never been touched.
+  arrays::Checked<std::vector<std::uint64_t>> used_pages() {
+    constexpr std::size_t shards_at_once = 64;
+    const std::uint64_t shard_pages = self_.link->layout().shard_pages();
+    const std::uint64_t pages = self_.size() / page_size;
+    std::vector<std::uint64_t> used;
+    for (std::uint64_t first = 0; first < pages;) {
+      std::vector<Call> calls;
+      for (std::uint64_t page = first; page < pages && calls.size() < shards_at_once; page += shard_pages)
+        calls.emplace_back(call::Stocktake{static_cast<ShardId>(page / shard_pages)});
+      const auto stocks = arrays::ask_all(*self_.link, calls, {});
+      ARRAYS_TRY(stocks);
+      for (const Answer& stock : *stocks) {
+        for (std::uint64_t index = 0; stock.bytes && index < std::min(shard_pages, pages - first); ++index) {
+          if (((*stock.bytes)[index / 8] >> (index % 8) & std::byte{1}) != std::byte{0})
+            used.push_back((first + index) * page_size);
+        }
+        first += shard_pages;
+      }
+    }
+    return used;
+  }
+
   void add_unless_blank(Kind kind, std::string_view name, std::uint64_t offset,
                         std::span<const std::byte> bytes) {
     if (std::ranges::any_of(bytes, [](std::byte byte) { return byte != std::byte{0}; }))
