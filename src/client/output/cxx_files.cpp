@@ -3,7 +3,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-#include <fstream>
+#include <ios>
 #include <map>
 #include <mutex>
 
@@ -18,7 +18,7 @@ namespace {
 
 /// How a basic_filebuf of any letter begins. libstdc++'s ABI fixes this.
 struct Head {
-  const void* methods;
+  const std::uintptr_t* methods;
   std::array<const char*, 3> input;
   const char* output_begin;
   const char* output_next;
@@ -66,8 +66,7 @@ bool may_have_output(const std::optional<Head>& head) {
     writer.holds_parents_output = may_have_output(head_of(file, writer));
 });
 
-/// The buffer's class is that of the program's libstdc++, and not of the library's own.
-[[gnu::no_sanitize("vptr")]] Result<> flush(FILE* file, Writer& writer) {
+Result<> flush(FILE* file, Writer& writer) {
   const auto head = head_of(file, writer);
   if (!may_have_output(head)) return writer.holds_parents_output = false, Result<>{};
   const std::string name = "the C++ stream of " + path_behind(::fileno(file)).string();
@@ -77,7 +76,8 @@ bool may_have_output(const std::optional<Head>& head) {
     if (!may || !*may) return may.map([](bool) {});
   }
   errno = 0;
-  return at<std::streambuf>(writer.buffer)->pubsync() == 0 ? Result<>{} : flushing::outcome_for(name, errno);
+  auto* const sync = at<int(std::uintptr_t)>(head->methods[flushing::place_of_sync]);
+  return sync(writer.buffer) == 0 ? Result<>{} : flushing::outcome_for(name, errno);
 }
 
 FILE* file_at(long address) { return *at<FILE*>(static_cast<std::uintptr_t>(address)); }

@@ -43,6 +43,9 @@ using Flush = std::function<Result<>(std::size_t processes)>;
   return is_loss(error) ? fail_errno("cannot flush " + std::string{stream}, error) : Result<>{};
 }
 
+/// Among the virtual functions of a basic_streambuf of any letter.
+inline constexpr std::size_t place_of_sync = 6;
+
 /// Between two looks at a stream that another thread is writing to.
 inline constexpr std::chrono::microseconds busy_stream_nap{200};
 

@@ -44,7 +44,6 @@ bool is_standard(std::uintptr_t function) {
 
 /// One of the program's own may pass its letters on to a buffer that only its sync() knows of.
 bool has_own_sync(const void* buffer) {
-  constexpr std::size_t place_of_sync = 6;
   const std::uintptr_t sync = (*static_cast<const std::uintptr_t* const*>(buffer))[place_of_sync];
   return !any_loaded_object([&](const LoadedObject& object) {
     return object.contains(sync) && object.function("_ZNSo5flushEv") != nullptr;
