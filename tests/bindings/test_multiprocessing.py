@@ -7,7 +7,6 @@ from multiprocessing.reduction import ForkingPickler
 
 import fdsm
 import numpy as np
-from known_issue import known_issue
 from user import UserTest, cluster, run, socket_of
 
 PROGRAM = """
@@ -105,9 +104,19 @@ class Multiprocessing(UserTest):
         for own in copy.copy(), sent(field.copy()):
             own[0] = 1
 
-    def test_a_store_to_a_record_that_has_been_sent_reaches_the_block_or_is_refused(self):
+    def test_a_store_to_a_record_that_has_been_sent_is_refused(self):
         block = self.enterContext(fdsm.attach(socket_of(self.dir)))
         records = block.array("records", 4, "int64").view([("x", "i8"), ("y", "i8")])
-        copy = pickle.loads(ForkingPickler.dumps(records[1]))
-        with known_issue("sent-record-drops-stores"):
-            self.assertTrue(np.shares_memory(copy, records) or not copy.flags.writeable)
+        records[1] = 3, 4
+
+        def sent(record):
+            return pickle.loads(ForkingPickler.dumps(record))
+
+        copy = sent(records[1])
+        self.assertEqual(copy.item(), (3, 4))
+        self.assertRaises(ValueError, copy.__setitem__, "x", 1)
+        self.assertRaises(ValueError, sent(copy).__setitem__, "x", 1)
+        self.assertTrue(sent(records[1].copy()).flags.writeable)
+        own = copy.copy()
+        own["x"] = 1
+        self.assertEqual((own.item(), records[1].item()), ((1, 4), (3, 4)))

@@ -61,14 +61,24 @@ def _read_only(copy: NDArray[Any]) -> NDArray[Any]:
     return copy.view(CopyOfView) if type(copy) is np.ndarray else copy
 
 
+def _read_only_item(copy: NDArray[Any]) -> Any:
+    return np.ndarray.__getitem__(_read_only(copy), 0)
+
+
+def _stands_for_block(value: Any) -> bool:
+    return isinstance(value, np.ndarray) and (
+        lies_in_block(value) if value.flags.writeable else isinstance(value, CopyOfView)
+    )
+
+
 def guard_copies() -> None:
     earlier = getattr(ForkingPickler, "reducer_override", lambda *_: NotImplemented)
 
-    def reduce(pickler: ForkingPickler, value: object) -> Any:
-        if isinstance(value, np.ndarray) and (
-            lies_in_block(value) if value.flags.writeable else isinstance(value, CopyOfView)
-        ):
+    def reduce(pickler: ForkingPickler, value: Any) -> Any:
+        if _stands_for_block(value):
             return _read_only, (value.copy(order="K"),)
+        if isinstance(value, np.void) and _stands_for_block(value.base):
+            return _read_only_item, (np.array([value]),)
         return earlier(pickler, value)
 
     # Unlike ForkingPickler.register, this sees subclasses.

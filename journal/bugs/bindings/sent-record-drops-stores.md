@@ -1,6 +1,6 @@
 # A record of the block arrived in another process as a writable copy
 
-Status: open.
+Status: fixed.
 
 **Found by** a reader of [the fix for views](pickled-view-drops-stores.md).
 
@@ -10,6 +10,8 @@ Status: open.
 
 **Built, and taken out.** It was sent as the item of a read-only array. That also refused a worker that changes its record and returns it, which is sound. The two make the same store.
 
-**Test.** `sent-record-drops-stores`, in `bindings.multiprocessing`.
+**Fix.** That was put back, as a change of contract: a worker that means a copy changes `record.copy()`. In NumPy 1.24 it had to anyway, since a store to any unpickled record is lost. A record that is sent on stays read-only.
+
+**Test.** `bindings.multiprocessing`.
 
 **Cost.** None.

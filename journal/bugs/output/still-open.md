@@ -11,5 +11,4 @@ Status: open. Each has a test in `output.known_issues`, unless its own page says
 | `kept-file-left-empty` | Removing the emptied file was tried as a model's own calls. It cures the heading. But a rank that had opened the file before its `fdsm_keep_file`, as the manual allows, then lost all its lines, and nothing shows such an opening on another host |
 | `rename-overflows-small-stack` | A crash that 0.3.0 does not have. The paths lie on the stack, since a handler may not allocate. No fix has been tried |
 | `pytables-updates-lost` | A flush was [built, and wrote old updates over new ones](../bindings/pytables-rows-not-flushed.md) |
-| `sent-record-drops-stores` | A refusal was [built, and met sound workers](../bindings/sent-record-drops-stores.md) |
 | `rotated-log-repeats-steps`, `rotation-joins-periods`, `next-rotation-refused` | See [the pairs of histories](rotation-was-guessed.md) |
