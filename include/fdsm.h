@@ -115,16 +115,21 @@ int fdsm_before_checkpoint(fdsm_t* dsm, int (*function)(void* argument), void* a
 int fdsm_restore(fdsm_t* dsm, uint64_t* step);
 
 /* State outside the block. These are not collective, and belong to the process that takes the checkpoints. */
-/* Makes that memory a part of this rank's checkpoints, with a copy at the block's end. fdsm_restore puts it
- * back, or this call does if it comes later. Either is FDSM_INVALID if the checkpoint has another size or
- * rank count, and fdsm_restore is if a saved step has no value of its own for the name. Call it again if the
- * memory moves, and with NULL and 0 before it is freed or resized. It maps the block. */
+/* Makes that memory a part of this rank's checkpoints, with a copy at the block's end. The saved value comes
+ * back once: in fdsm_restore, or else in the name's first protection after that. Either is FDSM_INVALID if
+ * the checkpoint has another size or rank count, and fdsm_restore is if a saved step has no value of its own
+ * for the name. Call it again if the memory moves or is resized, and with NULL and 0 once it is no longer
+ * needed. A protection that could mean two things makes the next step FDSM_INVALID. It maps the block. */
 int fdsm_protect(fdsm_t* dsm, const char* name, void* pointer, size_t bytes);
 /* The same, where `form` is any text for what the bytes mean, such as a type and a shape. It is FDSM_INVALID
  * to give the name another while it is protected, or to have a value of another put back. */
 int fdsm_protect_as(fdsm_t* dsm, const char* name, void* pointer, size_t bytes, const char* form);
-/* For interpreters. A module of the program has this text, so a change of that may have renamed a variable.
- */
+/* The same, for a variable that begins here. It keeps its own values, and the name's saved one is dropped. */
+int fdsm_protect_new(fdsm_t* dsm, const char* name, void* pointer, size_t bytes, const char* form);
+/* Says that the program has such a variable, and may protect it after the restore. Its saved value is then
+ * not taken for that of a renamed one. */
+int fdsm_protect_later(fdsm_t* dsm, const char* name);
+/* Does nothing. Older bindings call it. */
 int fdsm_note_code(fdsm_t* dsm, const char* module, const void* text, size_t bytes);
 /* For a file that is only appended to. Each checkpoint syncs it. fdsm_restore cuts it back to its length at
  * the checkpoint, or this call does if it comes later. Every rank that writes to it must call this first.

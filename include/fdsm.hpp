@@ -306,18 +306,21 @@ class Block {
   }
   /// One plain object, or the elements of a vector, an array or a span. Call it again if they move.
   template <class Data>
-  void protect(const std::string& name, Data&& data) {  // NOLINT(*-missing-std-forward): as above.
-    if constexpr (std::ranges::contiguous_range<Data>) {
-      static_assert(std::ranges::borrowed_range<Data>, "a temporary cannot be protected");
-      const std::span all = bytes_of(data);
-      // An empty vector's null pointer would end the protection.
-      protect(name, all.empty() ? static_cast<void*>(this) : all.data(), all.size_bytes());
-    } else {
-      static_assert(std::is_lvalue_reference_v<Data>, "a temporary cannot be protected");
-      static_assert(!std::is_pointer_v<std::remove_cvref_t<Data>>, "a pointer needs its count of bytes");
-      protect(name, std::span{std::addressof(data), 1});
-    }
+  void protect(const std::string& name, Data&& data) {
+    const auto [pointer, bytes] = memory_of(std::forward<Data>(data));
+    protect(name, pointer, bytes);
   }
+  /// For a variable that begins here. It keeps its own values, and the name's saved one is dropped.
+  void protect_new(const std::string& name, void* pointer, std::size_t bytes) {
+    check(fdsm_protect_new(handle(), name.c_str(), pointer, bytes, nullptr));
+  }
+  template <class Data>
+  void protect_new(const std::string& name, Data&& data) {
+    const auto [pointer, bytes] = memory_of(std::forward<Data>(data));
+    protect_new(name, pointer, bytes);
+  }
+  /// Names a variable that the program may protect after the restore.
+  void protect_later(const std::string& name) { check(fdsm_protect_later(handle(), name.c_str())); }
   void unprotect(const std::string& name) { protect(name, nullptr, 0); }
   void keep_file(const std::string& path) { check(fdsm_keep_file(handle(), path.c_str())); }
   /// Also flushes the stream that writes to it, such as a std::ofstream, which must outlive the last
@@ -356,6 +359,20 @@ class Block {
       if (precedes(&whole.front(), elements.data()) && precedes(elements.data(), &whole.back())) return whole;
     }
     return elements;
+  }
+
+  template <class Data>
+  std::pair<void*, std::size_t> memory_of(Data&& data) {  // NOLINT(*-missing-std-forward): as above.
+    if constexpr (std::ranges::contiguous_range<Data>) {
+      static_assert(std::ranges::borrowed_range<Data>, "a temporary cannot be protected");
+      const std::span all = bytes_of(data);
+      // An empty vector's null pointer would end the protection.
+      return {all.empty() ? static_cast<void*>(this) : all.data(), all.size_bytes()};
+    } else {
+      static_assert(std::is_lvalue_reference_v<Data>, "a temporary cannot be protected");
+      static_assert(!std::is_pointer_v<std::remove_cvref_t<Data>>, "a pointer needs its count of bytes");
+      return memory_of(std::span{std::addressof(data), 1});
+    }
   }
 
   [[nodiscard]] std::size_t cells_in(std::span<const std::int64_t> count) const {

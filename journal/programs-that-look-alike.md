@@ -1,6 +1,6 @@
 # Programs that the library cannot tell apart
 
-Status: current.
+Status: current, but for variables other than `swapped-buffers` and `phases-share-a-name`: see [one value for each name](one-value-for-each-name.md).
 
 The library sees a program's calls, and the address and bytes of each protected variable at each call. Where two programs agree in all that and need different answers, no rule serves both.
 

@@ -26,8 +26,10 @@ module fdsm
     ! call dsm%protect(name, variable [, bytes]) makes a scalar, or an array with no gaps, a part of each checkpoint.
     ! With `bytes`, it takes so many from there on, as for a whole COMMON block. Give a local variable TARGET.
     generic :: protect => protect_any
-    procedure, private :: protect_any
-    procedure :: unprotect, keep_file
+    ! protect_new takes the same, for a variable that begins there and keeps its own values.
+    generic :: protect_new => protect_new_any
+    procedure, private :: protect_any, protect_new_any
+    procedure :: protect_later, unprotect, keep_file
     ! call dsm%array(name, pointer [, shape]) points at a named array. With a shape, or a scalar pointer, it
     ! makes one that is missing. Other languages see the extents in reverse. A failure leaves the pointer as it was.
     generic :: array => array_int8, array_int16, array_int32, array_int64, array_real32, array_real64, &

@@ -199,6 +199,17 @@ module fdsm_c
       character(kind=c_char), intent(in) :: name(*), form(*)
       integer(c_size_t), value :: bytes
     end function
+    integer(c_int) function fdsm_protect_new(dsm, name, pointer, bytes, form) bind(c)
+      import
+      type(c_ptr), value :: dsm, pointer
+      character(kind=c_char), intent(in) :: name(*), form(*)
+      integer(c_size_t), value :: bytes
+    end function
+    integer(c_int) function fdsm_protect_later(dsm, name) bind(c)
+      import
+      type(c_ptr), value :: dsm
+      character(kind=c_char), intent(in) :: name(*)
+    end function
     integer(c_int) function fdsm_protect(dsm, name, pointer, bytes) bind(c)
       import
       type(c_ptr), value :: dsm, pointer

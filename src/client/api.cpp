@@ -61,7 +61,7 @@ int fdsm_detach(fdsm_t* dsm) {
     const int code = as_one_call(dsm, [&](Attachment&) -> int {
       const int committed = self.place->in_job ? await_commit(self) : FDSM_OK;
       if (committed != FDSM_OK) return committed;
-      if (const int sound = self.private_state.pass({}); sound != FDSM_OK) return sound;
+      if (const int sound = self.private_state.pass(self); sound != FDSM_OK) return sound;
       // With no stores to answer for, it does not wait for its node. Only that knows what a rank answers for.
       const bool answers =
           self.place->in_job || mapped || mapped_bytes != 0 || self.link->member().owes_answer();

@@ -27,7 +27,6 @@ struct Place {
   int rank = 0;
   int ranks = 1;
   bool in_job = false;
-  std::uint64_t program_digest = 0;  ///< The job's, or zero.
   bool loads_copy = false;  ///< From an archive, so it names arrays as they were, with those that hold tiles.
   std::atomic<bool> came_during_load = false;  ///< And has not seen that end.
   std::mutex one_lone_call;

@@ -72,7 +72,7 @@ int prepare(Attachment& self, OpenCall& call, Occasion occasion = Occasion::call
     return fail(Outcome::invalid, guarded.error().message);
   const int code = prepare_checkpoint(self.place->in_job ? static_cast<std::size_t>(self.place->ranks) : 1,
                                       occasion != Occasion::call);
-  return code != FDSM_OK ? code : self.private_state.before_checkpoint(call.has_private_state);
+  return code != FDSM_OK ? code : self.private_state.before_checkpoint(self, call.has_private_state);
 }
 
 /// Does what the node asks for, until the checkpoint has ended or the time is up.
@@ -157,7 +157,7 @@ int checkpoint(fdsm_t* dsm, Purpose::Kind kind, std::uint64_t step, Occasion occ
     });
     if (code != FDSM_OK) return code;
     self.steps.note_checkpoint(began);
-    self.private_state.note_checkpoint(step);
+    self.private_state.note_checkpoint();
     return rehearsal::note_checkpoint(self, step);
   });
 }
@@ -233,7 +233,7 @@ int fdsm_step(fdsm_t* dsm, uint64_t step) {
     if (code == FDSM_OK && due)
       code = fdsm::checkpoint(dsm, Purpose::Kind::checkpoint_start, step,
                               is_preparing() ? Occasion::call : Occasion::step);
-    if (code == FDSM_OK && !due) code = self.private_state.pass(step);
+    if (code == FDSM_OK && !due) code = self.private_state.pass(self);
     if (code == FDSM_INVALID) self.steps.note_refusal();
     return code;
   });

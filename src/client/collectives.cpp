@@ -48,10 +48,7 @@ int carry_pieces(Attachment& self, OpenCall& call, std::span<std::byte> data, st
 }
 
 int carry(Attachment& self, const Purpose& whole, std::span<std::byte> data) {
-  const auto body = [&, site = call_site()](OpenCall& call) {
-    const auto all_pieces = [&] { return carry_pieces(self, call, data, site); };
-    return self.private_state.meet(self, std::cref(all_pieces));
-  };
+  const auto body = [&, site = call_site()](OpenCall& call) { return carry_pieces(self, call, data, site); };
   return OpenCall::make(self, whole, std::cref(body));
 }
 
@@ -63,8 +60,7 @@ using namespace fdsm;
 int fdsm_barrier(fdsm_t* dsm) {
   const std::uint32_t site = call_site();
   return as_one_call(dsm, [&](Attachment& self) {
-    const auto meet = [&]() -> int { return raw(self.meet({.site = site}).outcome); };
-    return OpenCall::make(self, {}, [&](OpenCall&) { return self.private_state.meet(self, meet); });
+    return OpenCall::make(self, {}, [&](OpenCall&) -> int { return raw(self.meet({.site = site}).outcome); });
   });
 }
 

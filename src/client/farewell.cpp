@@ -33,6 +33,7 @@ constinit std::uint32_t handles = 0;  ///< A child of fork begins with its paren
 constinit std::atomic<int> failed_process{0};
 
 constinit std::atomic<bool (*)()> objection{nullptr};
+constinit std::atomic<int> objecting_process{0};  ///< A child of vfork shares the memory, and not the doubt.
 
 int true_status(int status) {
   const auto objects = objection.load();
@@ -111,6 +112,11 @@ void forbid_success() {
 
 void forbid_success_if(bool (*objects)()) {
   if (objection.exchange(objects) == nullptr) step_in_front_of_exits();
+  objecting_process = ::getpid();
+}
+
+void exit_if_objected_to() {
+  if (objecting_process == ::getpid() && objection.load()()) ::_exit(EXIT_FAILURE);
 }
 
 RankHandle::RankHandle(NodeLink& link, const job::Ticket& ticket) : link_(link) {

@@ -15,6 +15,8 @@ namespace fdsm {
 void forbid_success();
 /// The same, if that gives true as it exits.
 void forbid_success_if(bool (*objects)());
+/// Before an exec, whose program would exit as it likes: exits with 1 if that function gives true.
+void exit_if_objected_to();
 
 /// One for each handle whose link has joined a job. Destroying the last says that the process has detached.
 class RankHandle {

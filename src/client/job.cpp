@@ -34,7 +34,6 @@ int join_with(const std::optional<job::Ticket>& ticket, bool checks_environment,
   joined->rank = static_cast<int>(joined->participant.rank());
   joined->ranks = static_cast<int>(joined->participant.ranks());
   joined->in_job = joined->participant.in_job();
-  joined->program_digest = joined->participant.program_digest();
   if (const std::uint64_t lineage = joined->participant.lineage()) UndoFile::lineage = lineage;
   joined->loads_copy = joined->participant.loads_copy();
   joined->came_during_load = !joined->in_job && is_partly_loaded(self.link->era().value_or(Era{}).block.now);

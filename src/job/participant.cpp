@@ -80,7 +80,6 @@ Tried<> Participant::enter(const std::optional<Ticket>& ticket) {
   }
   ticket_ = ticket;
   ranks_ = record->ranks;
-  program_digest_ = record->program_digest;
   lineage_ = record->lineage;
   loads_copy_ = record->filling != 0;
   const Outcome joined = connection_.join(

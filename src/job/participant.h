@@ -32,7 +32,6 @@ class Participant {
   [[nodiscard]] bool in_job() const { return ticket_.has_value(); }
   [[nodiscard]] std::uint32_t rank() const { return ticket_ ? ticket_->rank : 0; }
   [[nodiscard]] std::uint32_t ranks() const { return ranks_; }
-  [[nodiscard]] std::uint64_t program_digest() const { return program_digest_; }
   [[nodiscard]] std::uint64_t lineage() const { return lineage_; }
   /// See JobRecord::filling.
   [[nodiscard]] bool loads_copy() const { return loads_copy_; }
@@ -57,7 +56,6 @@ class Participant {
   bool loads_copy_ = false;
   std::optional<Ticket> ticket_;
   std::uint32_t ranks_ = 1;
-  std::uint64_t program_digest_ = 0;
   std::uint64_t lineage_ = 0;
 };
 

@@ -298,9 +298,7 @@ Verdict on(JobRecord& record, const BeginJob& event) {
   } else {
     record.cadence = {record.cadence.max_lost};
   }
-  const bool continues = event.job_id != event.run_id;
-  if (record.has_checkpoint && !continues && record.last_job.program_digest != record.program_digest)
-    record.program_changed = true;
+  record.resumed = event.start == Start::resume;
   record.last_job = {record.command_digest, record.program_digest, record.ranks};
   record.command.set(event.command);
   record.surroundings = event.surroundings;

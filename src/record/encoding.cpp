@@ -37,7 +37,7 @@ void for_each_field(Record& r, Visit&& visit) {
       r.changes_at_checkpoint, r.rewinding, r.load.target, r.load.names_before, r.load.names);
   all(r.unattached, r.cadence.max_lost, r.cadence.cost, r.cadence.uptime, r.cadence.between_failures);
   all(r.stop, r.lineage, r.origin, r.filling, r.branches, r.at_start, r.move, r.copy_seen, r.steps_before);
-  all(r.run_id, r.job_id, r.stopper, r.blame, r.fewest_hosts, r.program_changed);
+  all(r.run_id, r.job_id, r.stopper, r.blame, r.fewest_hosts, r.resumed);
   all(r.stake.kind, r.stake.command_digest, r.stake.guarded);
 }
 

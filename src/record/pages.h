@@ -16,5 +16,7 @@ inline constexpr std::uint64_t archive_reports_page = 61;
 
 /// In `objection_page`, after the objections. See dump/later_writes.h.
 inline constexpr std::uint16_t block_as_left_offset = 16;
+/// Likewise. See client/reserve/name_refusals.h.
+inline constexpr std::uint16_t name_refusals_offset = 1024;
 
 }  // namespace fdsm::job

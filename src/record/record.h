@@ -245,8 +245,7 @@ struct JobRecord {
   bool at_start =
       false;  ///< That is the block as the job found it: a first restore or a loader has taken it.
   std::uint32_t changes_at_checkpoint = 0;  ///< Of `block`.
-  /// Some job has begun from a checkpoint with a program that was not known to be the last job's.
-  bool program_changed = false;
+  bool resumed = false;                     ///< The run's job was begun with --resume.
   bool rewinding = false;  ///< Shards may have heard of `restore`. All must run it before a write.
   Load load;               ///< Only while the block is `loading`.
   Stake stake;

@@ -1,7 +1,8 @@
 """A rank whose calls, timeouts, interrupts, protections and kills are drawn from a seed: drawn.py SEED TICKS
 
 The model is plain. All its state is a function of its tick, and a restore gives the tick of one checkpoint
-that is no older than the last that was confirmed. Two ticks share a step's number.
+that is no older than the last that was confirmed. Two ticks share a step's number. A name's saved
+value comes back once for each restore, a new variable keeps its own, and a doubtful protection is refused.
 """
 
 import os
@@ -21,6 +22,7 @@ in_job = "FDSM_RANK" in os.environ
 # No restore undoes the notes. The halos stand for an MPI window.
 notes = numpy.memmap("shared", "i8", shape=(8, 4))
 halos = numpy.memmap("shared", "i8", shape=(8, 2), offset=4096)
+spares = numpy.memmap("shared", "i8", shape=(8, 2), offset=6144)
 STARTS, CONFIRMED, OFFERED, MAY_REFUSE = range(4)
 notes[rank, STARTS] += 1
 attempt = int(os.environ["FDSM_ATTEMPT"]) if in_job else notes[0, STARTS]
@@ -30,6 +32,7 @@ TIMED_OUT = fdsm.Unknown, fdsm.Unavailable
 
 def model(name, tick):
     size = {"early": 700 + rank, "resized": random.Random(f"{seed} {rank} {tick // 3}").randrange(90_000)}
+    size["phase"] = 2 + tick // 16
     return numpy.arange(size.get(name, 9)) * (tick + 1) + rank
 
 
@@ -66,10 +69,10 @@ def perhaps_die():
         os.kill(os.getpid(), 9)
 
 
-def protect(name, array):
+def protect(name, array, call=block.protect):
     variables[name] = array
     ever_protected.append(array)  # So that the use of an old address is no crash.
-    block.protect(name, array)
+    call(name, array)
 
 
 def check(tick):
@@ -89,6 +92,8 @@ def restore():
     assert confirmed <= tick <= notes[rank, OFFERED], f"tick {tick} came back, and {confirmed} was confirmed"
     assert halos[rank, 1] == tick, "a put from before the checkpoint is missing"
     protect("resized", model("resized", tick) * (tick == 0))
+    if tick % 4 != 3:  # Else the next tick begins a phase.
+        protect("phase", model("phase", tick) * (tick == 0))
     check(tick)
     return tick
 
@@ -103,10 +108,13 @@ def work(tick):
     assert all(terms[::999] == ranks * tick + sum(range(ranks))), "a sum is wrong"
     assert halos[rank, 0] == tick, "a put from after the restore is undone"
     perhaps_die()
+    if tick % 4 == 0:
+        if "phase" in variables and own.random() < 0.5:
+            block.unprotect("phase")
+        protect("phase", new := model("phase", tick), block.protect_new)
+        assert numpy.array_equal(new, model("phase", tick)), "a new variable has lost its values"
     for name, array in list(variables.items()):
         new = model(name, tick)
-        if new.size != array.size:
-            block.unprotect(name)
         if new.size != array.size or own.random() < 0.3:
             protect(name, new)
         else:
@@ -115,6 +123,26 @@ def work(tick):
     insist(block.barrier)
     time.sleep(own.choice([0, 0.01]))
     halos[(rank + 1) % ranks, 1] = tick
+
+
+def do_something_doubtful(kind):
+    """Only a restore may follow."""
+    block.set_timeout(None)
+    memory = numpy.full(9, -1)
+    if kind == "shared":
+        memory = spares[rank]
+    elif kind == "handle":
+        with fdsm.attach() as first:
+            first.protect_new(kind, numpy.zeros(9, int))
+    else:
+        block.protect_new(kind, numpy.zeros(9, int))
+        block.unprotect(kind)
+    protect(kind, memory)
+    try:
+        insist(block.checkpoint, 998)
+    except fdsm.Invalid:
+        return
+    raise AssertionError(f"a doubtful protection of kind '{kind}' was accepted")
 
 
 def save(tick):
@@ -151,6 +179,8 @@ halos[rank] = 0
 block.protect("clock", clock)
 block.protect("halos", halos[rank])
 protect("early", model("early", 0))
+for late in "resized", "phase", "lazy":
+    block.protect_later(late)
 threading.Thread(target=interrupt, args=[random.Random(own.random())], daemon=True).start()
 now = restore()
 while now < last:
@@ -158,5 +188,7 @@ while now < last:
     if common.random() < 0.7:
         now = save(now)
     if common.random() < (0.25 if in_job or notes[rank, CONFIRMED] != now else 0.8):
+        if common.random() < 0.5:
+            do_something_doubtful(common.choice(["ended", "handle", "shared"][: 2 + in_job]))
         now = restore()
 os._exit(0)

@@ -37,6 +37,17 @@ int main() try {
   block.restore();
   expect(mean.count == 1, "all of an object comes back");
 
+  int month = 0;
+  block.protect("month", month);
+  month = 1;
+  block.checkpoint(1);
+  std::vector<int> next(3, 2);
+  block.protect_new("month", next);
+  expect(next[0] == 2 && !is_refused(), "a new variable keeps its own values");
+  next[0] = 3;
+  block.restore();
+  expect(next[0] == 2 && month == 1, "it has taken the old one's place");
+
   std::vector<double> field(100);
   const auto protect_interior = [&] { block.protect("field", std::span{field}.subspan(10, 80)); };
   protect_interior();

@@ -31,6 +31,7 @@ int main(int argc, char** argv) try {
   std::ofstream own{own_name, std::ios::in | std::ios::ate};
   block.keep_file(own_name, own);
 
+  block.protect_later("count");
   std::uint64_t step = block.restore();
   std::uint64_t count = 0;
   block.protect("count", count);

@@ -22,6 +22,7 @@ program protected
   character(10) :: letters
   character(4096) :: path
   integer :: total, log, stat
+  integer, target :: sums(2)
   integer(int64) :: step, first
 
   call get_command_argument(1, path)
@@ -41,9 +42,19 @@ program protected
     call dsm%keep_file(path)
     write (log, '(a)') 'heading'
   end if
+  call dsm%protect_later('total')
+  call dsm%protect_later('sums')
   call dsm%restore(first)
+  sums = -1
+  if (mod(first, 3_int64) /= 0) call dsm%protect('sums', sums)
   call dsm%protect('total', total)
   do step = first + 1, 10
+    if (mod(step, 3_int64) == 1) then
+      sums = 0
+      call dsm%protect_new('sums', sums)
+    end if
+    sums = sums + 1
+    if (any(sums /= mod(step - 1, 3_int64) + 1)) error stop 'WRONG sums'
     a = a + 1; b = b + 1; total = total + 1; field = field + 1
     one%hits = one%hits + 1; many%hits = many%hits + 1
     letters(step:step) = 'x'

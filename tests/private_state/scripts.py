@@ -3,7 +3,7 @@
 import sys
 import textwrap
 
-from user import FDSM, SOURCE, run
+from user import FDSM, SOURCE, attempt, run
 
 sys.path.append(str(SOURCE / "tests" / "launch"))
 from jobs import JobTest  # noqa: E402
@@ -49,10 +49,18 @@ def signal_node(number, node=os.path.dirname(os.environ["FDSM_SOCKET"])):
 
 
 class ScriptTest(JobTest):
-    def job(self, code, *options, ranks=2, size="16M", folder="c"):
+    def script(self, code, *options, ranks=2, size="16M", folder="c"):
         command = FDSM, "run", "-n", ranks, "--size", size, "--dir", folder, *options, "--"
-        output = run(*command, sys.executable, "-c", PREAMBLE + textwrap.dedent(code), cwd=self.folder)
+        return *command, sys.executable, "-c", PREAMBLE + textwrap.dedent(code)
+
+    def job(self, code, *options, **settings):
+        output = run(*self.script(code, *options, **settings), cwd=self.folder)
         self.assertNotIn("Traceback", output)
+        return output
+
+    def failed_job(self, code, *options, **settings):
+        status, output = attempt(*self.script(code, *options, **settings), cwd=self.folder)
+        self.assertNotEqual(status, 0, output)
         return output
 
     def text(self, name="log"):

@@ -1,6 +1,7 @@
 """Runs drawn.py. SEEDS=100..200 gives other seeds."""
 
 import os
+import re
 import shutil
 import sys
 import tomllib
@@ -47,13 +48,22 @@ class Drawn(Plays):
 
 @mock.patch.dict(os.environ, FDSM_LIBRARY=str(BUILD / "lib/libfdsm-planted.so"))
 class Planted(Plays):
+    def seed_that_catches(self, bug):
+        others = []
+        for seed in range(1, 30):
+            try:
+                self.play(bug["scenario"], seed)
+            except AssertionError as failure:
+                if re.search(f"(AssertionError|ending the job): ({bug['caught_by']})", str(failure)):
+                    return seed
+                others.append(str(failure))
+        self.fail(f"no seed gave '{bug['caught_by']}'; other failures: {others}")
+
     def test_some_seed_catches_each_bug_and_passes_without_it(self):
         bugs = tomllib.loads((Path(__file__).parent / "planted" / "bugs.toml").read_text())
         for name, bug in bugs.items():
             with self.subTest(name), mock.patch.dict(os.environ, FDSM_PLANTED=name):
-                with self.assertRaises(AssertionError):
-                    for seed in range(1, 30):
-                        self.play(bug["scenario"], seed)
+                seed = self.seed_that_catches(bug)
                 with mock.patch.dict(os.environ):
                     del os.environ["FDSM_PLANTED"]
                     self.play(bug["scenario"], seed)

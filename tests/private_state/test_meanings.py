@@ -7,6 +7,7 @@ import unittest
 from pathlib import Path
 
 from c_program import c_program
+from golden import unpack
 from known_issue import known_issue
 from scripts import PREAMBLE, ScriptTest
 from user import BUILD, FDSM, attempt, cluster, python_on, run
@@ -107,162 +108,169 @@ class Names(ScriptTest):
             ranks=1,
         )
 
-    def test_a_finished_phase_does_not_drop_the_value_of_a_later_one(self):
-        self.job(
-            """
-            def phase(step):
-                block.protect("sums", sums := numpy.zeros(9))
-                if step:
-                    sums += step; block.checkpoint(step)
-                block.unprotect("sums")
-                return sums[0]
-            block.restore(); phase(1)
-            assert block.restore() == 1 and phase(0) == 1 and phase(2) == 2
-            assert block.restore() == 2 and phase(0) == 2
-            assert "a name of its own" in refusal(phase, 3)
-            block.checkpoint(2); block.restore()
-            assert phase(3) == 5
-            """,
-            ranks=1,
-        )
-
-    def test_nor_does_one_that_was_short_or_has_changed_it_or_had_another_size(self):
-        self.job(
-            """
-            def phase(name, first, step=0, size=9):
-                block.protect(name, u := numpy.full(size, first))
-                if step:
-                    u += 1; block.checkpoint(step)
-                u *= 1 + (name == "changed"); block.unprotect(name)
-            block.restore()
-            for step, name in enumerate(("short", "changed", "resized"), 1):
-                for restarted in False, True:
-                    phase(name, 100)
-                    if name == "resized":
-                        phase(name, 200, size=5)
-                    if restarted:
-                        assert "a name of its own" in refusal(phase, name, 300)
-                    else:
-                        phase(name, 300, step); block.restore()
-            """,
-            ranks=1,
-        )
-
-    def test_nor_one_from_whose_result_the_next_begins(self):
-        self.job(
-            """
-            block.restore(); u = numpy.zeros(9)
-            block.protect("u", u); block.unprotect("u"); u += 1000
-            block.protect("u", u); u += 1; block.checkpoint(25); block.unprotect("u")
-            block.restore(); block.protect("u", u); block.unprotect("u"); u += 1000
-            assert "a name of its own" in refusal(block.protect, "u", u)
-            """,
-            ranks=1,
-        )
-
-    def test_a_resized_array_that_begins_as_zeros_each_time_goes_on_after_a_kill(self):
-        self.job(
-            """
-            step = block.restore(); block.protect("u", u := numpy.zeros(9 if step + rank else 8))
-            for step in range(step + 1, 4):
-                u += 1; block.unprotect("u"); block.protect("u", new := numpy.zeros(9))
-                new[:] = u[0]; u = new; block.checkpoint(step)
-                if step == 2:
-                    die()
-            assert all(u == 3)
-            """
-        )
-
-    def test_a_phase_cannot_take_the_name_of_one_that_was_saved_at_its_end(self):
-        self.job(
-            """
-            block.restore(); block.protect("u", u := numpy.zeros(9))
-            u += 1; block.checkpoint(1); block.unprotect("u")
-            assert "a name of its own" in refusal(block.protect, "u", numpy.zeros(9))
-            block.protect("u", moved := u.copy())
-            """,
-            ranks=1,
-        )
-
-    def test_it_can_if_that_one_has_made_a_step_since(self):
-        self.job(
-            """
-            block.restore(); block.protect("u", u := numpy.zeros(9))
-            u += 1; block.checkpoint(step := 1)
-            while block.checkpoint_due(step := step + 1):
-                block.step(step)
-            block.step(step); block.unprotect("u"); block.protect("u", u := numpy.zeros(9))
-            assert not any(u)
-            """,
-            ranks=1,
-        )
-
-    def test_a_run_that_has_ended_at_the_very_end_of_a_phase(self):
-        start = "block.restore(); block.protect('u', u := numpy.zeros(9)); "
-        self.job(start + "u += 1; block.checkpoint(1); block.unprotect('u')", ranks=1)
-        output = self.job(start + "print('begins with', u[0])", "--resume", ranks=1)
-        with known_issue("phases-share-a-name"):
-            self.assertIn("begins with 0", output)
-
-    def test_a_sum_that_begins_anew_before_a_restarts_first_checkpoint(self):
+    def test_months_that_say_where_they_begin_go_on_from_every_step(self):
         output = self.job(
             """
-            def month(step=0):
-                block.protect("sum", total := numpy.zeros(9)); total += 1
+            block.protect("year", year := numpy.zeros(1)); block.protect_later("month")
+            step = block.restore()
+            if step % 3:
+                block.protect("month", month := numpy.zeros(2 + step // 3 % 2))
+            for step in range(step + 1, 10):
+                if step % 3 == 1:
+                    block.protect_new("month", month := numpy.full(2 + step // 3 % 2, 100.0))
+                month += step
+                if step % 3 == 0:
+                    year += month[0]
+                block.checkpoint(step)
+                if step % 3 == 0:
+                    block.unprotect("month")
+                if step < 8:
+                    die()
+            assert year[0] == 345
+            """
+        )
+        self.assertIn("restart 7", output)
+
+    def test_a_sum_that_begins_anew_before_a_restarts_first_checkpoint(self):
+        self.job(
+            """
+            def month(begin, step=0):
+                begin("sum", total := numpy.zeros(9)); total += 1
                 if step:
-                    block.checkpoint(step); total += 1
+                    block.checkpoint(step)
                 block.unprotect("sum")
-            block.restore(); month(); month(7); month()
+                return total[0]
+            block.restore(); month(block.protect_new); month(block.protect_new, 7); month(block.protect_new)
             assert block.restore() == 7
-            month()
-            try:
-                month(14); print("goes on")
-            except fdsm.Invalid as error:
-                assert "a name of its own" in str(error)
+            assert (month(block.protect), month(block.protect_new, 14)) == (2, 1)
+            assert block.restore() == 14 and month(block.protect) == 2
             """,
             ranks=1,
         )
-        with known_issue("monthly-sum-refused"):
-            self.assertIn("goes on", output)
 
-    def test_a_variable_that_is_made_anew_in_each_step_is_no_phase(self):
+    def test_a_names_second_use_is_refused_whatever_its_bytes_and_loses_nothing(self):
         self.job(
             """
-            block.protect("u", u := numpy.zeros(9)); block.restore(); block.protect("v", v := numpy.zeros(9))
+            import itertools
+            block.restore()
+            seconds = lambda u: u * 0, numpy.copy, lambda u: u[:5] + 1
+            cases = itertools.product((0, 1), (0, 1), (1, 2), seconds)
+            for step, (is_saved, goes_on, ends, next_of) in enumerate(cases, 1):
+                block.protect_new("u", u := numpy.zeros(9)); u += step; block.checkpoint(step)
+                if not is_saved:
+                    block.restore(); block.protect("u", u)
+                u += goes_on
+                for _ in range(ends):
+                    block.unprotect("u")
+                block.protect("u", second := next_of(u))
+                assert all(second == next_of(u))
+                for call in block.step, block.checkpoint, block.checkpoint_start:
+                    assert "use fdsm_protect_new" in refusal(call, 99)
+                block.unprotect("u"); refusal(block.checkpoint, 99)
+                assert block.restore() == step
+                block.protect("u", u := numpy.zeros(9))
+                assert all(u == step); block.checkpoint(step)
+            """,
+            ranks=1,
+        )
+
+    def test_a_new_variable_that_is_refused_leaves_the_old_one(self):
+        self.job(
+            """
+            from fdsm._library import c
+            block.restore(); block.protect("u", u := numpy.ones(9)); block.checkpoint(1)
+            for bad in bytearray(17 << 20), block.array("a", 4), b"text":
+                refusal(block.protect_new, "u", bad)
+            refusal(block._open.call, c.fdsm_protect_new, b"u", None, 0, None)
+            assert "another handle" in refusal(fdsm.attach().protect_new, "u", bytearray(1))
+            for name in "", "x" * 64:
+                refusal(block.protect_later, name); refusal(block.protect_new, name, u)
+            u += 1; block.checkpoint(2); u += 1
+            assert block.restore() == 2 and all(u == 2)
+            """,
+            ranks=1,
+        )
+
+    def test_a_carried_value_comes_back_after_any_number_of_restores(self):
+        self.job(
+            """
+            block.restore(); block.protect("u", numpy.ones(9)); block.checkpoint(1); block.unprotect("u")
+            for _ in range(260):
+                block.restore(); block.protect("u", u := numpy.zeros(9)); block.unprotect("u")
+                assert all(u)
+            """,
+            ranks=1,
+        )
+
+    RESIZES = """
+        block.protect("count", count := numpy.ones(1, int)); step = block.restore()
+        block.protect("u", u := numpy.zeros(count[0]))
+        for step in range(step + 1, 7):
+            %s
+            count[0] = 1 + step // 2; block.protect("u", u := numpy.resize(u, count[0]) + 1)
+            block.checkpoint(step)
+            if step in (2, 3):
+                die()
+        assert u.tolist() == [6] * 4
+        """
+
+    def test_a_variable_is_resized_by_protecting_it_again(self):
+        self.assertIn("restart 2", self.job(self.RESIZES % "pass"))
+
+    def test_one_that_ends_its_protection_for_that_needs_the_users_word(self):
+        code = self.RESIZES % "block.unprotect('u')"
+        # The first --resume answers no refusal.
+        for option in "--resume", "--continue":
+            self.assertIn("again with --resume", self.failed_job(code, option))
+        self.assertIn("restart 2", self.job(code, "--resume"))
+        self.assertIn("again with --resume", self.failed_job(code, "--fresh"))
+
+    def test_one_that_was_protected_before_the_restore_may_have_a_gap(self):
+        self.job(
+            """
+            block.protect("u", u := numpy.zeros(9)); block.restore()
             for step in 1, 2, 3:
                 block.unprotect("u"); block.protect("u", u := u + 1); u += 1
-                block.unprotect("v"); block.protect("v", v := v + 2)
                 block.checkpoint(step); block.restore()
-            assert all(u == 6) and all(v == 6)
+            assert all(u == 6)
             """,
             ranks=1,
         )
 
-    def test_nor_is_a_resized_one_whose_size_happens_to_stay(self):
+    def test_state_may_be_packed_anew_for_each_checkpoint(self):
         self.job(
             """
-            step = block.restore(); block.protect("u", u := numpy.zeros(9 if step else 8))
-            for step in range(step + 1, 7):
-                block.unprotect("u"); block.protect("u", u := numpy.resize(u, 9) + 1); u += 1
-                block.checkpoint(step)
-                if step == 3:
-                    die()
-            assert all(u == 12)
-            """,
-            ranks=1,
-        )
-
-    def test_nor_is_state_that_is_packed_for_each_checkpoint(self):
-        self.job(
-            """
+            block.restore()
             for step in 1, 3:
-                block.unprotect("packed"); block.restore(); block.protect("packed", bytearray(1))
-                block.checkpoint(step)
-                block.unprotect("packed"); block.protect("packed", bytearray([step]))
-                block.checkpoint(step + 1)
+                block.protect_new("packed", bytearray(1)); block.checkpoint(step)
+                block.protect_new("packed", bytearray([step] * step)); block.checkpoint(step + 1)
+                block.unprotect("packed"); block.restore(); block.protect("packed", packed := bytearray(step))
+                assert list(packed) == [step] * step
             """,
             ranks=1,
         )
+
+    PHASES = """
+        step = block.restore()
+        for phase in 1, 2:
+            if step < phase:
+                block.protect("u", u := numpy.zeros(9)); print("phase", phase, "begins with", u[0])
+                u += 1; block.checkpoint(phase); block.unprotect("u")
+                if %s:
+                    die()
+        """
+
+    def test_a_restart_does_not_get_round_the_refusal_by_skipping_the_first_phase(self):
+        self.assertIn("has been protected before", self.failed_job(self.PHASES % False, ranks=1))
+        for _ in range(2):
+            output = self.failed_job(self.PHASES % False, "--continue", ranks=1)
+            self.assertIn("has used a name twice", output)
+            self.assertIn("phase 2 begins with 0", output)
+
+    def test_a_failure_at_the_very_end_of_the_last_phase_but_one(self):
+        output = self.job(self.PHASES % "phase == 1", ranks=1)
+        with known_issue("phases-share-a-name"):
+            self.assertIn("phase 2 begins with 0", output)
 
     def test_a_renamed_variable_does_not_start_over(self):
         for code in (
@@ -274,6 +282,14 @@ class Names(ScriptTest):
             assert all(b == 1)
             """,
             "block.unprotect('new'); block.protect('new', a); block.checkpoint(3)",
+            "block.protect_new('newer', a); block.checkpoint(4)",
+            """
+            block.protect('renamed', a[:3]); block.restore()
+            assert "'renamed'" in refusal(block.checkpoint, 5)
+            for name in 'sum', 'total', 'new', 'newer':
+                refusal(block.step, 5); block.protect_later(name)
+            block.checkpoint(5)
+            """,
         ):
             start = "a, b = numpy.zeros((2, 9)); block.restore()\n"
             (self.folder / "model.py").write_text(PREAMBLE + start + textwrap.dedent(code))
@@ -306,23 +322,49 @@ class Names(ScriptTest):
         command = *self.command(1, "--resume"), c_program(self.folder, source, library("sum"))
         run(*command)
         library("total")
-        self.assertIn("has 'sum' of another build", attempt(*command)[1])
+        self.assertIn("has 'sum' of an earlier run", attempt(*command)[1])
 
-    def test_a_rename_in_the_programs_input(self):
+    def test_nor_one_whose_name_comes_from_the_input(self):
         code = """
-            block.restore(); block.protect(open("name").read(), bytearray(9))
-            try:
-                block.checkpoint(1)
-            except fdsm.Invalid:
-                print("refused"); block.unprotect("sum")
+            step = block.restore(); block.protect(open("name").read(), u := numpy.zeros(1))
+            u += 1; block.checkpoint(step + 1); print("has", u[0]); sys.exit(3 * (step == 0))
             """
-        for name in "sum", "total":
-            (self.folder / "name").write_text(name)
-            output = self.job(code, "--resume", ranks=1)
-        with known_issue("rename-in-the-input"):
-            self.assertIn("refused", output)
+        for option in "--continue", "--resume":
+            (self.folder / "name").write_text("sum")
+            self.assertIn("has 1.0", self.failed_job(code, "--fresh", ranks=1))
+            (self.folder / "name").write_text("total")
+            self.assertIn("lacks variable 'total', and has 'sum'", self.failed_job(code, option, ranks=1))
+            (self.folder / "name").write_text("sum")
+            self.assertIn("has 2.0", self.job(code, "--continue", ranks=1))
 
-    def test_the_next_phase_of_the_same_program_is_no_rename(self):
+    ROUTINES = """
+        names, sums = ("rare", "late", "later"), {}
+        for name in %s:
+            block.protect_later(name)
+        for step in range(block.restore() + 1, 5):
+            name = names[(step - 1) %% 3]
+            if name not in sums:
+                sums[name] = numpy.zeros(1); block.protect(name, sums[name])
+            sums[name] += step; block.checkpoint(step)
+            if step == 1:
+                sys.exit(3)
+            if step == 2:
+                die()
+        assert sums["rare"] == 5
+        """
+
+    def test_routines_that_are_named_beforehand_may_begin_in_any_run(self):
+        self.assertNotIn("Traceback", self.failed_job(self.ROUTINES % "names"))
+        self.job(self.ROUTINES % "names", "--continue")
+
+    def test_others_need_the_users_word_once_the_job_has_stopped(self):
+        code = self.ROUTINES % "()"
+        self.assertNotIn("Traceback", self.failed_job(code))
+        for _ in range(2):
+            self.assertIn("lacks variable 'late', and has 'rare'", self.failed_job(code, "--continue"))
+        self.assertIn("restart 1", self.job(code, "--resume"))
+
+    def test_a_new_name_after_a_restart_of_the_same_run_is_no_rename(self):
         self.job(
             """
             for step in range(block.restore() + 1, 4):
@@ -363,18 +405,18 @@ class Released(ScriptTest):
             """
             block.protect("early", early := numpy.zeros(6))
             block.restore(); block.protect("later", u := numpy.zeros(5 + rank, int))
-            assert "another build" in refusal(block.checkpoint, 6)
+            assert "an earlier run" in refusal(block.checkpoint, 6)
             block.protect("late", u); block.checkpoint(6)
             """
         )
 
-    def test_the_same_program_may_go_on_to_a_name_that_is_new(self):
-        code = """
-            if not first_time("run"):
-                block.restore(); block.protect("next", numpy.zeros(5 + rank, int)); block.checkpoint(6)
+    def test_a_program_may_go_on_to_a_name_that_is_new(self):
+        self.resume(
             """
-        self.job(code)
-        self.resume(code)
+            block.protect_later("early"); block.protect_later("late"); block.restore()
+            block.protect("next", numpy.zeros(5 + rank, int)); block.checkpoint(6)
+            """
+        )
 
     def test_values_that_were_saved_with_no_form_or_build_come_back(self):
         code = """
@@ -387,6 +429,31 @@ class Released(ScriptTest):
                 block.checkpoint(6); die()
             """
         self.resume(code)
+
+
+class FolderOfTheLastRelease(ScriptTest):
+    """It ran models/released.py, which failed in step 5."""
+
+    def go_on(self, name, *options):
+        program = sys.executable, Path(__file__).resolve().parent / "models" / "released.py", name
+        command = FDSM, "run", "-n", 2, "--dir", name, *options, "--", *program
+        return attempt(*command, cwd=self.folder)
+
+    def unpack(self, name):
+        folder = unpack(Path(__file__).parent / "golden" / f"{name}.tar.xz", self.folder / name)
+        self.enterContext(cluster(folder))
+
+    def test_early_late_and_carried_variables_come_back(self):
+        self.unpack("plain")
+        status, output = self.go_on("plain", "--resume")
+        self.assertEqual((status, output.count("from step 4 to the right end")), (0, 2), output)
+
+    def test_a_program_that_ends_a_protection_to_resize_goes_on_unchanged(self):
+        self.unpack("resizes")
+        status, output = self.go_on("resizes", "--resume")
+        self.assertEqual((status, "again with --resume" in output), (1, True), output)
+        status, output = self.go_on("resizes", "--resume")
+        self.assertEqual((status, output.count("from step 4 to the right end")), (0, 2), output)
 
 
 class Cxx(ScriptTest):

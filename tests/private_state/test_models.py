@@ -11,7 +11,7 @@ from pathlib import Path
 
 from scripts import ScriptTest
 from jobs import environment_of, node_pid
-from user import BUILD, FDSM, Background, cluster, run
+from user import BUILD, FDSM, Background, attempt, cluster, run
 
 
 class ModelTest(ScriptTest):
@@ -75,8 +75,18 @@ class OneSided(ModelTest):
     def test_a_window_that_is_protected_before_the_restore(self):
         self.with_mpi()
 
-    def test_one_that_is_protected_after_it(self):
+    def test_one_that_is_protected_between_two_restores(self):
         self.with_mpi("late")
+
+    def test_one_that_is_protected_after_the_only_restore_is_refused_in_the_first_run(self):
+        from test_mpi import MPIRUN
+
+        with cluster(self.dir, 5):
+            program = BUILD / "bin/test-one_sided", 9, self.stop_file, "late", "once"
+            status, output = attempt(FDSM, "join", "--dir", self.dir, "--launcher", MPIRUN, "--", *program)
+        self.assertNotEqual(status, 0, output)
+        self.assertIn("other ranks may reach variable 'height'", output)
+        self.assertNotIn("result", output)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,6 @@ import sys
 import textwrap
 import unittest
 
-from c_program import c_program
 from known_issue import known_issue
 from scripts import PREAMBLE, ScriptTest
 from user import FDSM, attempt, run, socket_of
@@ -52,136 +51,71 @@ class Neighbours(ScriptTest):
             """
         )
 
-    def test_nor_does_one_leave_a_later_protection_before_its_namesakes_are_back(self):
-        self.job(
-            """
-            halos = numpy.memmap("window", "i8", shape=(3, 3)); step = block.restore()
-            for slow, halo in enumerate(halos):
-                time.sleep(0.2 * (rank == slow))
-                block.protect(f"halo {slow}", halo[rank : rank + 1])
-                halo[rank - 1] = step + 1
-            block.barrier()
-            assert (halos == step + 1).all()
-            if step == 0:
-                block.checkpoint(1); die()
-            """,
-            ranks=3,
-        )
-
-    def test_nor_if_ranks_protect_their_names_in_different_orders(self):
+    def test_nor_a_second_one_that_follows_their_protection_in_any_order(self):
         output = self.job(
             """
-            halos = numpy.memmap("window", "i8", shape=(3, 3)); step = block.restore()
+            halos = numpy.memmap("window", "i8", shape=(3, 3)); block.restore()
             for number in numpy.roll(range(3), rank):
                 time.sleep(0.1 * rank); block.protect(f"halo {number}", halos[number, rank : rank + 1])
+            step = block.restore()
+            assert (halos[:, rank - 1] == step).all()
             halos[:, rank - 1] = step + 1; block.barrier()
             assert (halos == step + 1).all()
+            block.checkpoint(step + 1)
             if step == 0:
-                block.checkpoint(1); die()
+                halos[:, rank] = 9; die()
             """,
             ranks=3,
         )
         self.assertIn("restart 1", output)
 
-    def test_ranks_that_begin_a_name_at_different_steps_do_not_wait(self):
+    def test_ranks_may_protect_in_turns_that_fdsm_does_not_see(self):
         output = self.job(
             """
-            halo, first = numpy.memmap("window", "i8", shape=2)[rank : rank + 1], block.restore()
-            for turn in 0, 1:
-                if turn == rank:
-                    block.protect("rain", halo)
-                block.barrier(); first or block.checkpoint(turn + 1)
-            first or die()
+            halos = numpy.memmap("window", "i8", shape=2); halos[rank] = 0; step = block.restore()
+            if rank == 0:
+                await_file(f"ahead-{step}")
+            block.protect("halo", halos[rank : rank + 1]); append(f"ahead-{step}", "")
+            assert block.restore() == step and (halos == step).all()
+            if step == 0:
+                block.barrier(); halos[1 - rank] = 1; block.checkpoint(1); die()
             """
         )
-        self.assertNotIn("has yet to protect", output)
-
-    TURNS = """
-        halos = numpy.memmap("window", "i8", shape=(3, 4)); step = block.restore()
-        for number, order in enumerate(([0, 1, 2], [2, 1, 0], [1, 0, 2])):
-            for turn in order:
-                if turn == rank:
-                    block.protect(f"halo {number}", halos[number, rank : rank + 1])
-                block.allreduce(1) if number else block.barrier()
-        assert step == 0 or (halos[:, :3] == 1).all()
-        if step == 0:
-            halos[:, rank] = 1; block.checkpoint(1); halos[:, rank] = 0; die()
-        """
-
-    def test_ranks_that_take_turns_between_collective_calls_do_not_wait(self):
-        output = self.job(self.TURNS, ranks=3)
         self.assertIn("restart 1", output)
         self.assertNotIn("has yet to protect", output)
 
-    def test_a_put_from_a_rank_that_lacks_the_name(self):
-        output = self.job(
+    def test_a_late_protection_undoes_no_put_and_is_refused_with_or_without_a_saved_value(self):
+        self.job(
             """
-            halo = numpy.memmap("window", "i8", shape=1); step = block.restore()
-            if rank == 1:
-                halo[0] = step + 1
-            block.barrier()
-            if rank == 0:
-                block.protect("halo", halo); print("halo has", halo[0])
-            if step == 0:
-                block.checkpoint(1); die()
-            """
-        )
-        with known_issue("put-precedes-protection"):
-            self.assertIn("halo has 2", output)
-
-
-class Latecomers(ScriptTest):
-    def test_one_in_its_call_is_waited_for_and_a_later_one_undoes_no_put(self):
-        source = r"""
-            #include <fcntl.h>
-            #include <sys/mman.h>
-            static long (*halos)[512];
-            static void stall(int number) {
-              halos[0][1] = 1;
-              sleep(12);
-              mprotect(halos[1], 4096, PROT_READ | PROT_WRITE);
-            }
-            int main(void) {
-              fdsm_t* dsm; uint64_t step;
-              halos = mmap(0, 3 * 4096, PROT_READ | PROT_WRITE, MAP_SHARED, open("window", O_RDWR), 0);
-              CHECK(!fdsm_attach(0, &dsm));
-              const int rank = fdsm_rank(dsm);
-              volatile long *own = halos[rank], *stalls = &halos[0][1], *has_put = &halos[0][2];
-              *own = 1;
-              CHECK(!fdsm_restore(dsm, &step));
-              if (step == 0)
-                return fdsm_protect(dsm, "halo", halos[rank], 8) || !++*own || fdsm_checkpoint(dsm, 1);
-              if (rank == 1) signal(SIGSEGV, stall), mprotect(halos[1], 4096, PROT_READ);
-              while (rank != 1 && !*(rank == 0 ? stalls : has_put)) usleep(1000);
-              CHECK(fdsm_protect(dsm, "halo", halos[rank], 8) == (rank == 2 ? FDSM_INVALID : FDSM_OK));
-              if (rank == 0) *has_put = halos[1][0] = *(volatile long*)halos[2] = 7;
-              CHECK(!fdsm_barrier(dsm) && *own == (rank == 0 ? 2 : 7));
-              if (rank == 2) CHECK((*own = 1) && !fdsm_protect(dsm, "halo", halos[2], 8) && *own == 2);
-            }"""
-        (self.folder / "window").write_bytes(bytes(3 * 4096))
-        program = c_program(self.folder, source)
-        for _ in "saves", "goes on":
-            run(*self.command(3, "--resume"), program, cwd=self.folder)
-
-    def test_once_it_has_come_all_wait_for_the_next_name_again(self):
-        (self.folder / "window").write_bytes(bytes(48))
-        output = self.job(
-            """
-            halos = numpy.memmap("window", "i8", shape=(3, 2)); halos[:, rank] = 0; step = block.restore()
-            if rank == 0:
-                await_file(f"ahead-{step}")
-            block.protect("first", halos[2, rank : rank + 1]); append(f"ahead-{step}", "")
-            for slow in 1, 0:
-                block.barrier(); time.sleep(0.3 * (rank == slow))
-                block.protect(f"halo {slow}", halos[slow, rank : rank + 1]); halos[slow, 1 - rank] = 1 - step
-            block.barrier()
-            assert (halos[:2] == 1 - step).all()
-            if step == 0:
-                block.checkpoint(1); die()
+            halo = numpy.memmap("window", "i8", shape=1)
+            for step in 0, 1:
+                assert block.restore() == step
+                if rank == 1:
+                    halo[0] = step + 7
+                block.barrier()
+                if rank == 0:
+                    block.protect("halo", halo)
+                    assert halo[0] == step + 7 and "undo their puts" in refusal(block.checkpoint, 2)
+                assert block.restore() == step and halo[0] == 7
+                block.checkpoint(1); block.unprotect("halo")
             """
         )
-        with known_issue("unseen-turns-wait"):
-            self.assertNotIn("has yet to protect", output)
+
+    def test_a_new_variable_there_keeps_the_puts_that_came_before(self):
+        self.job(
+            """
+            halo = numpy.memmap("window", "i8", shape=1); block.restore()
+            for step in 1, 2:
+                if rank == 1:
+                    halo[0] = step
+                block.barrier()
+                if rank == 0:
+                    block.protect_new("halo", halo)
+                block.checkpoint(step)
+                assert block.restore() == step and halo[0] == step
+                block.barrier()
+            """
+        )
 
 
 class InAJob(ScriptTest):

@@ -10,7 +10,6 @@ import time
 import unittest
 
 from c_program import c_program
-from known_issue import known_issue
 from scripts import PREAMBLE, ScriptTest
 from jobs import JobTest, node_pid, rank_pid, steps
 from user import BUILD, FDSM, Background, attempt, cluster, python_on, run
@@ -55,7 +54,7 @@ class Variables(ScriptTest):
             for _ in range(2):
                 assert "lacks variable 'v'" in refusal(block.restore)
             refusal(block.checkpoint, 6)
-            block.unprotect("v"); block.restore(); block.protect("v", v)
+            block.unprotect("v"); block.restore(); block.protect_new("v", v)
             assert all(v); block.checkpoint(6)
             """
         self.job(new, "--resume")
@@ -76,7 +75,7 @@ class Variables(ScriptTest):
                 block.checkpoint(step)
             if step == 11:
                 die()
-            block.unprotect("u"); block.protect("u", u)
+            block.protect_new("u", u)
             assert not any(u)
             """
         self.job(late, "--resume")
@@ -103,7 +102,8 @@ class Variables(ScriptTest):
         code = """
             block.checkpoint(block.restore() + 1)
             for size in 1, 2:
-                block.protect("v", bytearray(size)); block.unprotect("v")
+                block.protect("v", bytearray(size))
+            block.unprotect("v"); block.protect_new("v", bytearray(3)); block.unprotect("v")
             """
         self.assertNotIn("lacks", self.job(code))
         self.assertEqual(self.job(code, "--resume").count("step 1 lacks variable 'v'"), 2)
@@ -158,11 +158,12 @@ class Variables(ScriptTest):
             block.protect("u", moved); block.checkpoint_start(2)
             moved += 1
             assert block.restore() == 2 and all(moved == 2) and all(u == 1)
-            refusal(block.protect, "u", numpy.ones(3))
+            block.protect("u", small := numpy.ones(3))
+            assert "size" in refusal(block.restore) and all(small == 1)
+            block.protect("u", moved); block.restore()
             # Together they are many times the block.
             for step in range(3, 80):
-                block.unprotect("u")
-                block.protect("u", u := numpy.full(2000 * step, step))
+                (block.protect if step % 4 else block.protect_new)("u", u := numpy.full(2000 * step, step))
                 assert all(u == step)
                 if step % 10 == 9:
                     block.checkpoint(step)
@@ -248,7 +249,8 @@ class Variables(ScriptTest):
                 assert "another handle" in refusal(block.unprotect, "heat")
                 block.restore(); block.checkpoint(1)
             assert all(sea) and not any(ice)
-            other.close(); block.protect("heat", sea)
+            other.close(); block.protect("heat", sea); block.restore()
+            assert not any(sea)
             """
         )
 
@@ -260,11 +262,11 @@ class Variables(ScriptTest):
             u += 1
             if os.fork() == 0:
                 (own := fdsm.attach()).protect("u", u)
-                append("log", refusal(own.checkpoint, 2)); os.execvp("true", ["true"])
-            assert os.wait()[1] == 0 and "has undone" in open("log").read()
+                append("log", f"{u[0]} {refusal(own.checkpoint, 2)}"); os._exit(0)
+            assert os.wait()[1] != 0 and "2.0 variable 'u' has been protected by" in open("log").read()
             with fdsm.attach() as second:
                 second.protect("u", u)
-                assert "has undone" in refusal(second.checkpoint, 2) and second.restore() == 1
+                assert all(u == 2) and "only once" in refusal(second.checkpoint, 2) and second.restore() == 1
             u += 1; block.unprotect("u"); block.protect("u", u); block.checkpoint(2)
             assert block.restore() == 2 and all(u == 2)
             """,
@@ -279,47 +281,61 @@ class Variables(ScriptTest):
               CHECK(++sum && !fdsm_checkpoint(dsm, 1) && ++sum && !fdsm_detach(dsm));
               CHECK(!fdsm_attach(0, &dsm) && !fdsm_protect(dsm, "sum", &sum, 8));
               if (count == 1) return fdsm_restore(dsm, 0) || sum != 2 || fdsm_checkpoint(dsm, 2);
-              CHECK(fdsm_step(dsm, 2) == FDSM_INVALID && fdsm_checkpoint(dsm, 2) == FDSM_INVALID);
+              if (*words[1] == 'e')
+                CHECK(fdsm_step(dsm, 2) == FDSM_INVALID && fdsm_checkpoint(dsm, 2) == FDSM_INVALID);
               if (*words[1] == '_') _exit(0);
+              if (*words[1] == 'p') execlp("true", "true", NULL);
             }"""
         command = *self.command(1, "--fresh"), c_program(self.folder, source)
         run(*command)
-        for end in "exit", "_exit":
+        for end in "exit", "_exit", "program":
             status, output = attempt(*command, end)
             self.assertEqual((status, "cannot exit with 0: variable 'sum'" in output), (1, True), output)
 
-    def test_a_blank_buffer_at_the_old_address_gets_the_saved_value(self):
+    def test_a_new_handle_is_refused_whatever_the_variable_holds_and_whenever_it_began(self):
         self.job(
             """
-            with fdsm.attach() as first:
-                first.protect("u", u := numpy.ones(9)); first.restore(); u += 1; first.checkpoint(1)
-            u[:] = 0; block.protect("u", u)
-            assert all(u == 2)
+            for is_early, held in (1, 0), (1, 1), (1, 5), (0, 0), (0, 1), (0, 5):
+                with fdsm.attach() as first:
+                    first.restore(); first.protect_new(name := f"u{is_early}{held}", u := numpy.ones(9))
+                    u += 1; first.checkpoint(1)
+                    if is_early:
+                        first.restore()
+                with fdsm.attach() as second:
+                    u[:] = held; second.protect(name, u)
+                    assert all(u == held) and "only once" in refusal(second.checkpoint, 2)
+                    assert second.restore() == 1 and all(u == 2)
             """,
             ranks=1,
         )
 
-    def test_nor_one_that_was_protected_only_after_the_restore(self):
-        code = """
+    def test_so_is_a_child_whose_sibling_has_had_the_value(self):
+        self.job(
+            """
+            block.restore(); block.protect("u", numpy.ones(9)); block.checkpoint(1); block.unprotect("u")
+            block.restore(); ends = []
+            for _ in range(2):
+                if os.fork() == 0:
+                    (own := fdsm.attach()).protect("u", u := numpy.zeros(9))
+                    append("log", str(u[0])); os._exit(0)
+                ends.append(os.waitstatus_to_exitcode(os.wait()[1]))
+            assert ends == [0, 1] and open("log").read() == "1.00.0"
+            """,
+            ranks=1,
+        )
+
+    def test_each_handle_may_bring_its_own_values_or_restore(self):
+        self.job(
+            """
             block.restore(); u = numpy.zeros(9)
             for step in 1, 2:
                 u += 1
                 with fdsm.attach() as own:
-                    own.protect("u", u); own.checkpoint(step)
-            print("ends with", u[0])
-            """
-        output = self.job(code, ranks=1)
-        with known_issue("new-handle-rolls-back"):
-            self.assertIn("ends with 2", output)
-
-    def test_one_that_begins_anew_in_each_handle_gets_the_saved_value(self):
-        self.job(
-            """
-            block.restore()
-            for step in 1, 2, 3:
+                    own.protect_new("u", u); own.checkpoint(step)
+            for step in 3, 4:
                 with fdsm.attach() as own:
-                    own.protect("u", u := numpy.zeros(9)); u += 1; own.checkpoint(step)
-            assert all(u == 3)
+                    own.protect("u", u := numpy.zeros(9)); own.restore(); u += 1; own.checkpoint(step)
+            assert all(u == 4)
             """,
             ranks=1,
         )
@@ -354,7 +370,6 @@ class Room(ScriptTest):
             """
             block.restore()
             for step in range(1, 7):
-                block.unprotect("u")
                 block.protect("u", u := numpy.full(1_400_000 if rank == step % 3 else 30_000, step, "u1"))
                 block.checkpoint(step)
             u[:] = 0
@@ -371,7 +386,7 @@ class Room(ScriptTest):
             for step in range(1, 5):
                 for is_large in True, False:
                     if is_large == (rank == step % 3):
-                        block.unprotect("u"); block.protect("u", bytearray(1_400_000 if is_large else 30_000))
+                        block.protect_new("u", bytearray(1_400_000 if is_large else 30_000))
                     block.barrier()
                 block.checkpoint(step)
             """,

@@ -33,14 +33,12 @@ def result(found, needed):
 
 
 class Twins(ScriptTest):
-    def compare(self, code, runs=2, ranks=1):
+    def compare(self, code):
         for twin in "first", "second":
             (self.folder / "twin").write_text(twin)
-            (self.folder / "window").write_bytes(bytes(8))
-            for _ in range(runs):
-                self.job(TRACING + textwrap.dedent(code), "--resume", ranks=ranks, folder=twin)
-        for rank in range(ranks):
-            self.assertEqual(self.text(f"first-{rank}"), self.text(f"second-{rank}"))
+            for _ in range(2):
+                self.job(TRACING + textwrap.dedent(code), "--resume", ranks=1, folder=twin)
+        self.assertEqual(self.text("first-0"), self.text("second-0"))
         self.assertEqual(self.text("first-result").split()[-1], "True")
         self.assertEqual(self.text("second-result").split()[-1], "False")
 
@@ -55,14 +53,6 @@ class Twins(ScriptTest):
             """
         )
 
-    def test_a_work_buffer_or_a_live_variable_in_a_new_handle(self):
-        code = """
-            dsm.restore(); dsm.protect("u", u := numpy.zeros(1)); u += 1; dsm.checkpoint(1); dsm.close()
-            u += 1; Traced().protect("u", u)
-            result(u[0], 1 if is_first else 2)
-            """
-        self.compare(code, runs=1)
-
     def test_a_run_that_is_extended_or_the_next_member(self):
         self.compare(
             """
@@ -71,24 +61,3 @@ class Twins(ScriptTest):
             result(u[0], step + 1 if is_first else 1)
             """
         )
-
-    def test_the_next_phases_name_or_a_new_one_for_the_old_variable(self):
-        self.compare(
-            """
-            step = dsm.restore(); dsm.protect(f"u{step}", u := numpy.zeros(1))
-            u += 1; dsm.checkpoint(step + 1); dsm.close()
-            result(u[0], 1 if is_first else step + 1)
-            """
-        )
-
-    def test_first_values_from_another_rank_or_its_put(self):
-        code = """
-            halo = numpy.memmap("window", "i8"); step = dsm.restore()
-            if rank == 1:
-                halo[0] = 7
-            dsm.barrier()
-            if rank == 0:
-                dsm.protect("halo", halo); result(halo[0], 8 if is_first else 7); halo += 1
-            dsm.checkpoint(step + 1)
-            """
-        self.compare(code, ranks=2)

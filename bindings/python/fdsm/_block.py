@@ -352,19 +352,29 @@ class Block:
     def protect(self, name: str, data: NDArray[Any] | bytearray | memoryview) -> None:
         """Makes a private array, or any writable buffer, a part of this rank's checkpoints.
 
-        restore() puts it back, or this call does if it comes later. Change it in place, as by `u[...] = new`,
-        or protect the new array under the same name, with the same type, shape and order.
+        Its saved value comes back once: in restore(), or else in the name's first protection after that.
+        Change it in place, as by `u[...] = new`, or protect the new array under the same name.
         """
         references = sys.getrefcount(data)
         is_watched = can_be_dropped(data, references, sys._getframe().f_back or sys._getframe())
-        array = as_array(data)
-        for module, source in self._open.protected.modules.new():
-            self._open.call(c.fdsm_note_code, text(module), source, len(source))
-        self._open.call(c.fdsm_protect_as, text(name), array.ctypes.data, array.nbytes, text(form_of(array)))
+        self._protect(c.fdsm_protect_as, name, as_array(data), is_watched)
+
+    def protect_new(self, name: str, data: NDArray[Any] | bytearray | memoryview) -> None:
+        """For a variable that begins here. It keeps its own values, and the name's saved one is dropped."""
+        references = sys.getrefcount(data)
+        is_watched = can_be_dropped(data, references, sys._getframe().f_back or sys._getframe())
+        self._protect(c.fdsm_protect_new, name, as_array(data), is_watched)
+
+    def _protect(self, call: Any, name: str, array: NDArray[Any], is_watched: bool) -> None:
+        self._open.call(call, text(name), array.ctypes.data, array.nbytes, text(form_of(array)))
         self._open.protected.add(name, array, is_watched, self._open.callbacks)
 
+    def protect_later(self, name: str) -> None:
+        """Names a variable that the program may protect after the restore."""
+        self._open.call(c.fdsm_protect_later, text(name))
+
     def unprotect(self, name: str) -> None:
-        """Leaves it out of later checkpoints. The name can then be protected with another size."""
+        """Leaves it out of later checkpoints. The name's next variable needs protect_new()."""
         self._open.call(c.fdsm_protect, text(name), None, 0)
         self._open.protected.remove(name)
 

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from ._callbacks import Callbacks
 from ._errors import Invalid
-from ._modules import Modules
 
 
 def as_array(data: NDArray[Any] | bytearray | memoryview) -> NDArray[Any]:
@@ -80,7 +79,6 @@ class Protected:
         self._arrays: dict[str, NDArray[Any]] = {}
         self._watched: set[str] = set()
         self._checks = 0
-        self.modules = Modules()
 
     def add(self, name: str, array: NDArray[Any], is_watched: bool, callbacks: Callbacks) -> None:
         self.remove(name)

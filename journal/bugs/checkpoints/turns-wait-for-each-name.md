@@ -9,3 +9,4 @@
   those of a handle with a timeout, which would not end the store of a mark.
 - **Test:** `Neighbours.test_ranks_that_take_turns_between_collective_calls_do_not_wait`.
 - **Cost:** Two writes of the table in each such call while a saved name is unclaimed, for at most 64 calls and four for each rank since the last claim.
+- **Since then:** [No rank waits](../../one-value-for-each-name.md), and that test is gone.

@@ -55,6 +55,7 @@ void confirm_or_end() {
 template <class Exec, class... Argument>
 int leave_by(Exec& exec, Argument... arguments) {
   confirm_or_end();
+  exit_if_objected_to();
   note_command(::getpid());
   Farewell* const farewell = own_farewell();
   if (farewell != nullptr) farewell->left = true;

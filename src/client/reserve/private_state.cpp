@@ -78,33 +78,46 @@ int PrivateState::tell_node(Attachment& self, const std::string& what) {
 
 int PrivateState::protect(Attachment& self, const std::string& name, const Variables::Given& variable) {
   const std::lock_guard lock{mutex_};
+  if (const auto own = variables_.check_own(name, self); !own) return arrays::report(own.error());
+  if (const int code = variable.is_new ? end(self, name) : FDSM_OK; code != FDSM_OK) return code;
   if (variables_.has(name)) {
-    const auto moved =
-        variables_.check_own(name, self).and_then([&] { return variables_.move(name, variable); });
+    if (may_touch_block() && variables_.size_of(name) != variable.memory.size())
+      return with_store(self, [&](RankStore& store) { return variables_.resize(store, name, variable); });
+    const auto moved = variables_.move(name, variable);
     return moved ? FDSM_OK : arrays::report(moved.error());
   }
   if (const int code = tell_node(self, "variable '" + name + "'"); code != FDSM_OK) return code;
   // Without a mapping, as under Valgrind, each checkpoint waits for its pages to be saved.
   if (void* base = nullptr; Mapping::current() == nullptr) (void)fdsm_map(&self, &base);
   if (stage_ != Stage::restored) return variables_.add_early(name, variable), FDSM_OK;
-  const int code = with_store(self, [&](RankStore& store) {
-    return read_job(self).and_then(
-        [&](const job::JobRecord& job) { return variables_.add_late(store, job, name, variable); });
+  const int code = with_store(self, [&](RankStore& store) -> Checked<void> {
+    const auto job = read_job(self);
+    ARRAYS_TRY(job);
+    if (!refusals_) {
+      const auto read = NameRefusals::read(*self.link);
+      if (!read) return arrays::refuse(last_error(), raw(read.error()));
+      refusals_ = *read;
+    }
+    return variables_.add_late(store, *job, *refusals_, name, variable);
   });
   if (!variables_.check_none_in_doubt()) forbid_success_if(objects_to_exit);
   return code;
 }
 
+void PrivateState::expect(const std::string& name) {
+  const std::lock_guard lock{mutex_};
+  variables_.expect(name);
+}
+
 int PrivateState::release(Attachment& self, const std::string& name) {
   const std::lock_guard lock{mutex_};
   if (const auto own = variables_.check_own(name, self); !own) return arrays::report(own.error());
-  if (stage_ == Stage::registering || stage_ == Stage::refused) return variables_.withdraw(name), FDSM_OK;
-  return with_store(self, [&](RankStore& store) { return variables_.end(store, name); });
+  return end(self, name);
 }
 
-void PrivateState::note_code(std::string_view name, std::span<const std::byte> text) {
-  const std::lock_guard lock{mutex_};
-  variables_.edition().note(name, text);
+int PrivateState::end(Attachment& self, const std::string& name) {
+  if (!may_touch_block()) return variables_.withdraw(name), FDSM_OK;
+  return with_store(self, [&](RankStore& store) { return variables_.end(store, name); });
 }
 
 int PrivateState::put_files_back(Attachment& self, std::span<KeptFile> files) {
@@ -168,35 +181,18 @@ bool PrivateState::empty() {
   return variables_.empty() && files_.empty();
 }
 
-int PrivateState::meet(Attachment& self, const std::function<int()>& call) {
-  if (!counts_meetings_ || self.link->inherited()) return call();
-  // A mark only spares others a wait, so a failure to make one is no failure of the call.
-  const auto change_table = [&](const std::function<void(RankStore&)>& change) {
-    const auto whole = Caller::Whole::to_the_end(*self.link);
-    auto reserve = Reserve::open(self);
-    auto store = reserve.and_then([&](Reserve& opened) {
-      return RankStore::open(opened, static_cast<std::uint32_t>(self.place->rank));
-    });
-    if (store) change(*store);
-    if (!store || !store->write_table()) counts_meetings_ = false;
-  };
-  Namesakes& namesakes = variables_.namesakes();
-  std::unique_lock lock{mutex_, std::try_to_lock};
-  // No timeout would end a store.
-  const bool marks = lock && self.timeout_ms == 0 && namesakes.marks_meetings();
-  if (marks) change_table([&](RankStore& store) { namesakes.begin_meeting(store); });
-  if (lock) lock.unlock();
-  const int code = call();
-  if (code == FDSM_OK) namesakes.count_meeting();
-  if (marks) lock.lock(), change_table(Namesakes::end_meeting);
-  return code;
+int PrivateState::check_none_in_doubt(Attachment& self) {
+  const auto sound = variables_.check_none_in_doubt();
+  if (sound) return FDSM_OK;
+  // If the note is lost, the next run is refused once more.
+  if (const auto kind = variables_.kind_of_doubt(); kind && self.place->in_job && !self.link->inherited())
+    std::ignore = NameRefusals::note(*self.link, *kind, variables_.last_step(), self.timeout());
+  return arrays::report(sound.error());
 }
 
-int PrivateState::pass(std::optional<std::uint64_t> step) {
+int PrivateState::pass(Attachment& self) {
   const std::lock_guard lock{mutex_};
-  if (step) variables_.note_step(*step);
-  const auto sound = variables_.check_none_in_doubt();
-  return sound ? FDSM_OK : arrays::report(sound.error());
+  return check_none_in_doubt(self);
 }
 
 bool PrivateState::objects_to_exit() {
@@ -211,11 +207,11 @@ bool PrivateState::objects_to_exit() {
   return false;
 }
 
-int PrivateState::before_checkpoint(bool& any) {
+int PrivateState::before_checkpoint(Attachment& self, bool& any) {
   const std::lock_guard lock{mutex_};
   if (stage_ == Stage::refused) return refuse_unrestored();
-  const auto sound = variables_.check_none_freed().and_then([&] { return variables_.check_none_in_doubt(); });
-  if (!sound) return arrays::report(sound.error());
+  if (const auto sound = variables_.check_none_freed(); !sound) return arrays::report(sound.error());
+  if (const int code = check_none_in_doubt(self); code != FDSM_OK) return code;
   if (stage_ == Stage::registering) stage_ = Stage::checkpointed;
   any = takes_any();
   return FDSM_OK;
@@ -225,7 +221,6 @@ int PrivateState::await_keepers(Attachment& self) {
   const std::lock_guard lock{mutex_};
   const Caller::Whole whole{*self.link, self.timeout()};
   std::set<std::string> without_room = variables_.names();
-  if (!variables_.empty()) without_room.emplace(Edition::entry_name);
   for (const KeptFile& file : files_) without_room.emplace(file.wish().name);
   const auto ready = Reserve::open(self).and_then([&](Reserve reserve) -> Checked<void> {
     const auto store = RankStore::open(reserve, static_cast<std::uint32_t>(self.place->rank));
@@ -276,9 +271,9 @@ int PrivateState::check_copies(Attachment& caller, Taken taken) {
   return intact ? FDSM_OK : arrays::report(intact.error());
 }
 
-void PrivateState::note_checkpoint(std::uint64_t step) {
+void PrivateState::note_checkpoint() {
   const std::lock_guard lock{mutex_};
-  variables_.note_checkpoint(step);
+  variables_.note_checkpoint();
 }
 
 int PrivateState::before_restore(Attachment& self) {
@@ -295,7 +290,7 @@ int PrivateState::before_restore(Attachment& self) {
 }
 
 void PrivateState::note_restore(Attachment& self, std::uint64_t step) {
-  variables_.note_restore(step, self.place->program_digest);
+  variables_.note_restore(step);
   past_.restored_step = step;
   past_.as_rank = self.place->in_job;
   past_.values_are_unmarked = true;
@@ -308,30 +303,29 @@ void PrivateState::note_restore(Attachment& self, std::uint64_t step) {
 int PrivateState::put_all_back(Attachment& self, std::uint64_t step) {
   const std::lock_guard lock{mutex_};
   note_restore(self, step);
-  counts_meetings_ = past_.as_rank && past_.has_met_reserve && !self.place->loads_copy;
-  const auto put_variables_back = [&](RankStore& store) { return variables_.put_all_back(store); };
+  const auto put_variables_back = [&](RankStore& store) {
+    return read_job(self).and_then([&](const auto& job) { return variables_.put_all_back(store, job); });
+  };
   int code = variables_.empty() ? FDSM_OK : with_store(self, put_variables_back);
   if (code == FDSM_OK) code = put_files_back(self, files_);
   stage_ = code == FDSM_OK ? Stage::restored : Stage::refused;
   return code;
 }
 
-}  // namespace fdsm
+namespace {
 
-using namespace fdsm;
-
-int fdsm_protect(fdsm_t* dsm, const char* name, void* pointer, size_t bytes) {
-  return fdsm_protect_as(dsm, name, pointer, bytes, nullptr);
+int check_variable_name(Attachment& self, const char* name) {
+  if (name == nullptr) return given_null("fdsm_protect");
+  if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
+  if (arrays::check_name(name)) return FDSM_OK;
+  return fail(Outcome::invalid, "a variable's name takes 1 to " + std::to_string(FDSM_NAME_MAX) +
+                                    " bytes, and no control characters");
 }
 
-int fdsm_protect_as(fdsm_t* dsm, const char* name, void* pointer, size_t bytes, const char* form) {
+int protect(fdsm_t* dsm, const char* name, void* pointer, size_t bytes, const char* form, bool is_new) {
   return with_attachment(dsm, [&](Attachment& self) -> int {
-    if (name == nullptr || (pointer == nullptr && bytes != 0)) return given_null("fdsm_protect");
-    if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
-    if (!arrays::check_name(name)) {
-      return fail(Outcome::invalid, "a variable's name takes 1 to " + std::to_string(FDSM_NAME_MAX) +
-                                        " bytes, and no control characters");
-    }
+    if (pointer == nullptr && (bytes != 0 || is_new)) return given_null("fdsm_protect");
+    if (const int code = check_variable_name(self, name); code != FDSM_OK) return code;
     if (pointer == nullptr) return self.private_state.release(self, name);
     const std::string label = "variable '" + std::string{name} + "'";
     if (bytes > self.size()) {
@@ -342,16 +336,35 @@ int fdsm_protect_as(fdsm_t* dsm, const char* name, void* pointer, size_t bytes, 
     if (overlaps_block(reinterpret_cast<std::uintptr_t>(pointer), bytes))
       return fail(Outcome::invalid, label + " lies in the block, which every checkpoint keeps already");
     return self.private_state.protect(
-        self, name, {{static_cast<std::byte*>(pointer), bytes}, form != nullptr ? form : "", &self});
+        self, name, {{static_cast<std::byte*>(pointer), bytes}, form != nullptr ? form : "", &self, is_new});
   });
 }
 
-int fdsm_note_code(fdsm_t* dsm, const char* module, const void* text, size_t bytes) {
+}  // namespace
+}  // namespace fdsm
+
+using namespace fdsm;
+
+int fdsm_protect(fdsm_t* dsm, const char* name, void* pointer, size_t bytes) {
+  return protect(dsm, name, pointer, bytes, nullptr, false);
+}
+
+int fdsm_protect_as(fdsm_t* dsm, const char* name, void* pointer, size_t bytes, const char* form) {
+  return protect(dsm, name, pointer, bytes, form, false);
+}
+
+int fdsm_protect_new(fdsm_t* dsm, const char* name, void* pointer, size_t bytes, const char* form) {
+  return protect(dsm, name, pointer, bytes, form, true);
+}
+
+int fdsm_protect_later(fdsm_t* dsm, const char* name) {
   return with_attachment(dsm, [&](Attachment& self) -> int {
-    if (module == nullptr || text == nullptr) return given_null("fdsm_note_code");
-    if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
-    self.private_state.note_code("/module/" + std::string{module},
-                                 {static_cast<const std::byte*>(text), bytes});
-    return FDSM_OK;
+    const int code = check_variable_name(self, name);
+    if (code == FDSM_OK) self.private_state.expect(name);
+    return code;
   });
+}
+
+int fdsm_note_code(fdsm_t* /*dsm*/, const char* /*module*/, const void* /*text*/, size_t /*bytes*/) {
+  return FDSM_OK;
 }

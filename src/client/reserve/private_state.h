@@ -19,8 +19,8 @@ class PrivateState {
   [[nodiscard]] static PrivateState& of(const ClusterName& cluster);
 
   [[nodiscard]] int protect(Attachment& self, const std::string& name, const Variables::Given& variable);
+  void expect(const std::string& name);
   [[nodiscard]] int release(Attachment& self, const std::string& name);
-  void note_code(std::string_view name, std::span<const std::byte> text);
   [[nodiscard]] int keep_file(Attachment& self, KeptFile file);
   [[nodiscard]] bool keeps_files();
   /// What was given through a handle ends with it. Call this once it is no longer listed.
@@ -28,12 +28,10 @@ class PrivateState {
 
   [[nodiscard]] bool empty();
 
-  /// Runs a barrier, a reduction or a broadcast so that ranks which wait for this one's variables see it.
-  [[nodiscard]] int meet(Attachment& self, const std::function<int()>& call);
-  /// At each step, also one with no checkpoint, and with none at the handle's end.
-  [[nodiscard]] int pass(std::optional<std::uint64_t> step);
+  /// At each step, also one with no checkpoint, and at the handle's end.
+  [[nodiscard]] int pass(Attachment& self);
   /// Tells whether take() may have anything to do.
-  [[nodiscard]] int before_checkpoint(bool& any);
+  [[nodiscard]] int before_checkpoint(Attachment& self, bool& any);
   /// If take() needs room, which it cannot give up half way: waits under the timeout until that can be had.
   [[nodiscard]] int await_keepers(Attachment& self);
   /// Of the variables' bytes. None while another thread is at them, since that may be waiting to store.
@@ -45,7 +43,7 @@ class PrivateState {
   /// Whether a restore would find all that intact. It may be called while stores are held back.
   [[nodiscard]] static int check_copies(Attachment& caller, Taken taken);
   /// After any checkpoint that has succeeded.
-  void note_checkpoint(std::uint64_t step);
+  void note_checkpoint();
   /// A rank must not flush old lines into a file that another has just cut.
   [[nodiscard]] int before_restore(Attachment& self);
   [[nodiscard]] int put_all_back(Attachment& self, std::uint64_t step);
@@ -71,10 +69,15 @@ class PrivateState {
   static bool objects_to_exit();
   /// So that no other process of the rank takes a checkpoint without it.
   [[nodiscard]] static int tell_node(Attachment& self, const std::string& what);
+  [[nodiscard]] int check_none_in_doubt(Attachment& self);
+  [[nodiscard]] int end(Attachment& self, const std::string& name);
   [[nodiscard]] int with_store(Attachment& self, const Use& use);
   [[nodiscard]] int put_files_back(Attachment& self, std::span<KeptFile> files);
   /// Only a restore shows that these steps follow the ones at which the table's values were taken.
   [[nodiscard]] bool carries() const { return past_.has_met_reserve && past_.restored_step; }
+  [[nodiscard]] bool may_touch_block() const {
+    return stage_ == Stage::restored || stage_ == Stage::checkpointed;
+  }
   [[nodiscard]] bool takes_any() const { return carries() || !variables_.empty() || !files_.empty(); }
   void note_restore(Attachment& self, std::uint64_t step);
 
@@ -82,11 +85,11 @@ class PrivateState {
   const std::uint64_t fork_depth_;
   PrivateState* const older_;
 
-  std::atomic<bool> counts_meetings_{false};  ///< After a rank's restore of a block that has a reserve.
   std::mutex mutex_;
   Stage stage_ = Stage::registering;
   Past past_;
   Variables variables_;
+  std::optional<NameRefusals> refusals_;  ///< Read once, since only those of earlier runs count.
   std::vector<KeptFile> files_;
   std::map<std::filesystem::path, std::set<const Attachment*>> handles_of_files_;
 };

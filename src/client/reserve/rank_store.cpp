@@ -126,7 +126,6 @@ Checked<void> RankStore::put(std::string_view name, const void* from, std::uint6
       .map([&](std::uint64_t checksum) {
         entry.checksum = checksum;
         entry.has_value = 1;
-        entry.returned = Return::awaited;
         entry.step = entry.carried_to = step;
       });
 }
@@ -155,7 +154,6 @@ Checked<void> RankStore::carry_all_but(const std::set<std::string>& names, std::
     if (is_free_room(entry) || names.contains(entry.name.data())) continue;
     if (entry.has_value != 0) ARRAYS_TRY(check_intact(*reserve_, entry));
     if (entry.carried_to != Entry::stale) entry.carried_to = step;
-    entry.returned = Return::awaited;
   }
   return {};
 }

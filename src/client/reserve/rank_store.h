@@ -10,43 +10,23 @@ namespace fdsm {
 /// Lives no longer than its Reserve. Only the rank itself changes it, and then calls write_table().
 class RankStore {
  public:
-  /// Which protection of its name a value is of.
-  enum class Turn : std::uint8_t {
-    first,    ///< Or one that has not changed it.
-    later,    ///< Perhaps that of another phase of the program.
-    renewed,  ///< One of many, which last only a few steps each.
-    resized,  ///< Or which have had other sizes.
-  };
-  /// What has become of a variable's value since the last checkpoint. See namesakes.h.
-  enum class Return : std::uint8_t {
-    awaited,
-    restored,    ///< By fdsm_restore, or else where no other rank reaches it.
-    coming,      ///< Its rank is in the call that puts it back.
-    waits,       ///< It is back, and its rank waits for the others.
-    gone_on,     ///< All are back.
-    gone_ahead,  ///< Its rank has not waited for that.
-    meets_even,  ///< Awaited, while its rank is in a collective call of such a number since the restore.
-    meets_odd,
-  };
   /// The stored form. One with no name is free room, which holds zeros.
   struct Entry {
     static constexpr std::uint64_t stale = UINT64_MAX;
     static constexpr int digest_bits = 20;
+    static constexpr int restore_bits = 23;
 
     std::array<char, FDSM_NAME_MAX + 1> name{};
     std::uint64_t at = 0;
     std::uint64_t bytes = 0;
     std::uint64_t checksum = 0;
-    std::uint8_t has_value : 1 = 0;
-    // The rest of these bits are of a variable's value, and zero if unknown.
-    Return returned : 7;
-    Turn turn : 2;
-    std::uint8_t unused : 2 = 0;
-    std::uint8_t begun_at : 4 = 0;  ///< A digest of the step at which its protection began.
-    std::uint64_t edition : 8 = 0;
-    std::uint64_t form : digest_bits = 0;    ///< A digest of its type, shape and order.
-    std::uint64_t origin : digest_bits = 0;  ///< One of the values with which its protection began.
-    std::uint64_t step = 0;                  ///< At which it was put.
+    std::uint64_t has_value : 1 = 0;
+    // The rest of these bits are of a variable. Older versions left zeros or other digests in `restore` and
+    // `run`.
+    std::uint64_t restore : restore_bits = 0;  ///< The last after which that run has had it.
+    std::uint64_t form : digest_bits = 0;      ///< A digest of its type, shape and order, or zero.
+    std::uint64_t run : digest_bits = 0;       ///< One of the last run that has had it.
+    std::uint64_t step = 0;                    ///< At which it was put.
     /// The last step of the rank's own checkpoints since then, or `stale` once another's has been restored.
     std::uint64_t carried_to = 0;
   };

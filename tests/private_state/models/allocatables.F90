@@ -36,7 +36,6 @@ program allocatables
     call move_alloc(spare, before)
     PROTECTED(call dsm%protect('now', now))
     PROTECTED(call dsm%protect('before', before))
-    PROTECTED(call dsm%unprotect('drifters'))
     drifters = [sum(drifters), pack(now(:9), now(:9) > 5)]
     count = size(drifters)
     PROTECTED(call dsm%protect('drifters', drifters))

@@ -1,5 +1,6 @@
 /* Waves on a ring, whose ranks put their edges into each other's halos. Arguments: a last step, and a file
- * that ends it sooner. With a third, the window is protected only after the restore. */
+ * that ends it sooner. With a third, the window is protected between two restores, and with a fourth after
+ * the only one. */
 #include <inttypes.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -35,6 +36,7 @@ int main(int argc, char** argv) {
   PROTECTED(fdsm_restore(dsm, &step));
   if (rank == 0) usleep(50000); /* It reads the forcing. */
   PROTECTED(fdsm_protect(dsm, "height", height, sizeof speed));
+  PROTECTED(argc == 4 && fdsm_restore(dsm, &step));
   if (rank == 0) printf("begins at step %" PRIu64 "\n", step);
   while (step < strtoull(argv[1], NULL, 10) && !ends) {
     MPI_Put(&height[cells], 1, MPI_DOUBLE, (rank + 1) % ranks, 0, 1, MPI_DOUBLE, window);

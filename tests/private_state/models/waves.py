@@ -17,6 +17,7 @@ now = numpy.arange(600.0).reshape(20, 30) % 17
 before, mean = now.copy(), None
 block.protect("now", now)
 block.protect("before", before)
+block.protect_later("mean")
 step = block.restore()
 while step < int(sys.argv[1]):
     step += 1
