@@ -431,8 +431,8 @@ class Released(ScriptTest):
         self.resume(code)
 
 
-class FolderOfTheLastRelease(ScriptTest):
-    """It ran models/released.py, which failed in step 5."""
+class ReleasedFolder(ScriptTest):
+    """Version 0.3.0 ran models/released.py, which failed in step 5."""
 
     def go_on(self, name, *options):
         program = sys.executable, Path(__file__).resolve().parent / "models" / "released.py", name
@@ -440,7 +440,7 @@ class FolderOfTheLastRelease(ScriptTest):
         return attempt(*command, cwd=self.folder)
 
     def unpack(self, name):
-        folder = unpack(Path(__file__).parent / "golden" / f"{name}.tar.xz", self.folder / name)
+        folder = unpack(Path(__file__).parent / "golden" / f"0.3.0-{name}.tar.xz", self.folder / name)
         self.enterContext(cluster(folder))
 
     def test_early_late_and_carried_variables_come_back(self):
