@@ -81,20 +81,16 @@ class CopyTest(UserTest):
 
 class Copies(CopyTest):
     def test_one_whose_addresses_are_edited_does_not_join_the_original_where_both_list_a_host(self) -> None:
-        def edit(folder, heading: str = "") -> None:
-            before, _, after = (folder / "cluster.toml").read_text().rpartition("port = ")
-            (folder / "cluster.toml").write_text(heading + before + re.sub(r"^\d+", "port = 9", after))
-
-        edit(self.branch)
-        start = FDSM, "cluster", "up", "--node", 1, "--dir"
+        before, _, after = (self.branch / "cluster.toml").read_text().rpartition("port = ")
+        (self.branch / "cluster.toml").write_text(before + re.sub(r"^\d+", "port = 9", after))
         self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.branch)
-        status, output = attempt(*start, self.branch)
-        self.assertEqual((status, "give `move` a new number" in output), (1, True), output)
-        edit(self.branch, "move = 7\n")
-        run(*start, self.branch)
-        run(FDSM, "cluster", "down", "--dir", self.branch)
-        edit(self.original)
-        run(*start, self.original)
+        run(FDSM, "cluster", "up", "--node", 1, "--dir", self.branch)
+        for node in 0, 2, 3, 4:
+            run(FDSM, "cluster", "up", "--node", node, "--dir", self.original)
+        deadline = time.monotonic() + 60
+        while not any("another address" in log.read_text() for log in self.branch.glob("node-1/*log")):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.05)
 
     def test_one_node_of_a_copy_that_has_gone_on_does_not_change_the_original(self) -> None:
         with cluster(self.branch):
