@@ -21,6 +21,8 @@ struct fdsm_handle {};
 
 namespace fdsm {
 
+class OwnBuild;
+
 /// This process's place in its job. The job's calls may derive from it to keep more.
 struct Place {
   virtual ~Place() = default;
@@ -29,6 +31,7 @@ struct Place {
   bool in_job = false;
   bool loads_copy = false;  ///< From an archive, so it names arrays as they were, with those that hold tiles.
   std::atomic<bool> came_during_load = false;  ///< And has not seen that end.
+  std::shared_ptr<OwnBuild> build;             ///< Of a rank that is no loader.
   std::mutex one_lone_call;
   /// Outside a job, if the last checkpoint or restore was given up: the count of the process's changes for as
   /// long as it has made none since that began.

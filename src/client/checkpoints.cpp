@@ -12,6 +12,7 @@
 #include "client/output/shut_sections.h"
 #include "client/output/writer_guard.h"
 #include "client/rehearsal.h"
+#include "client/own_build.h"
 #include "job/participant.h"
 #include "job/refused_inputs.h"
 
@@ -64,6 +65,14 @@ Answer answer_node(Attachment& self, const call::Checkpoint& made) {
   // Only then would the node hold back the process's stores after a timeout.
   const auto whole = Caller::Whole::sure_to_be_heard(*self.link);
   return ask_node(self, made);
+}
+
+int compare_build(Attachment& self, decltype(&OwnBuild::before_step) when) {
+  OwnBuild* const build = self.link->inherited() ? nullptr : self.place->build.get();
+  const auto compared = build == nullptr ? job::Tried<>{} : (build->*when)(*self.link, self.timeout());
+  // The call itself has not begun, whatever has become of the note.
+  if (compared) return FDSM_OK;
+  return raw(compared.error() == Outcome::unknown ? Outcome::unavailable : compared.error());
 }
 
 int prepare(Attachment& self, OpenCall& call, Occasion occasion = Occasion::call) {
@@ -150,6 +159,8 @@ int checkpoint_alone(Attachment& self, OpenCall& call) {
 int checkpoint(fdsm_t* dsm, Purpose::Kind kind, std::uint64_t step, Occasion occasion) {
   return with_attachment(dsm, [&](Attachment& self) {
     rehearsal::fail_once(self);
+    if (const int compared = compare_build(self, &OwnBuild::before_step); compared != FDSM_OK)
+      return compared;
     const Time began = boot_time();
     const int code = OpenCall::make(self, {.kind = kind, .argument = step}, [&](OpenCall& call) {
       show_step(self, step);
@@ -166,6 +177,8 @@ int prepare_restore(Attachment& self, OpenCall& call) {
   if (self.link->inherited()) return FDSM_OK;  // It is refused next.
   if (const Result<> guarded = writer_guard::begin_for_formats(*self.link); !guarded)
     return fail(Outcome::invalid, guarded.error().message);
+  if (const int compared = compare_build(self, &OwnBuild::before_restore); compared != FDSM_OK)
+    return compared;
   ListedUndo::note_steps(*self.link);
   flushing::watch_runtimes();
   call.has_private_state = !self.private_state.empty();
@@ -185,6 +198,7 @@ int restore_as_rank(Attachment& self, OpenCall& call) {
   if (!call.restored_step) {
     const Answer answer = ask_node(self, {.purpose = call.purpose, .copies = copies_of(call)});
     if (answer.outcome != Outcome::ok) return raw(answer.outcome);
+    if (self.place->build) self.place->build->after_restore(*self.link);
     flushing::ShutSections shut;
     put_back(self, call, answer.value);
     call.moved_descriptors = std::move(shut.moved_descriptors);
@@ -229,7 +243,8 @@ int fdsm_checkpoint_start(fdsm_t* dsm, uint64_t step) {
 int fdsm_step(fdsm_t* dsm, uint64_t step) {
   return with_attachment(dsm, [&](Attachment& self) {
     bool due = false;
-    int code = self.steps.decide(self, step, Steps::Asker::step, due);
+    int code = compare_build(self, &OwnBuild::before_step);
+    if (code == FDSM_OK) code = self.steps.decide(self, step, Steps::Asker::step, due);
     if (code == FDSM_OK && due)
       code = fdsm::checkpoint(dsm, Purpose::Kind::checkpoint_start, step,
                               is_preparing() ? Occasion::call : Occasion::step);

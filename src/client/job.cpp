@@ -3,6 +3,7 @@
 #include "client/farewell.h"
 #include "client/guard/thread_timers.h"
 #include "client/output/undo_file.h"
+#include "client/own_build.h"
 #include "job/participant.h"
 
 namespace fdsm {
@@ -36,6 +37,8 @@ int join_with(const std::optional<job::Ticket>& ticket, bool checks_environment,
   joined->in_job = joined->participant.in_job();
   if (const std::uint64_t lineage = joined->participant.lineage()) UndoFile::lineage = lineage;
   joined->loads_copy = joined->participant.loads_copy();
+  if (joined->in_job && !joined->loads_copy)
+    joined->build = std::make_shared<OwnBuild>(joined->participant.record());
   joined->came_during_load = !joined->in_job && is_partly_loaded(self.link->era().value_or(Era{}).block.now);
   self.place = std::move(joined);
   return FDSM_OK;

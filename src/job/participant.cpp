@@ -79,6 +79,7 @@ Tried<> Participant::enter(const std::optional<Ticket>& ticket) {
                   std::to_string(raw(connection_.node())) + "; a rank must attach to $FDSM_SOCKET");
   }
   ticket_ = ticket;
+  record_ = *record;
   ranks_ = record->ranks;
   lineage_ = record->lineage;
   loads_copy_ = record->filling != 0;

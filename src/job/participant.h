@@ -33,6 +33,8 @@ class Participant {
   [[nodiscard]] std::uint32_t rank() const { return ticket_ ? ticket_->rank : 0; }
   [[nodiscard]] std::uint32_t ranks() const { return ranks_; }
   [[nodiscard]] std::uint64_t lineage() const { return lineage_; }
+  /// As it was when the process entered its job.
+  [[nodiscard]] const JobRecord& record() const { return record_; }
   /// See JobRecord::filling.
   [[nodiscard]] bool loads_copy() const { return loads_copy_; }
 
@@ -55,6 +57,7 @@ class Participant {
   bool anew_ = false;
   bool loads_copy_ = false;
   std::optional<Ticket> ticket_;
+  JobRecord record_;
   std::uint32_t ranks_ = 1;
   std::uint64_t lineage_ = 0;
 };

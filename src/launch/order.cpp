@@ -375,6 +375,7 @@ job::Event job_start(const JobRecord& record, const Order& order, bool erasure_r
                       .lineage = draw(random),
                       .branches = branches};
   event.job_id = continues ? before.job_id : event.run_id;
+  if (continues && !order.resume) event.build = before.build;
   event.guarded = !order.accept_loss;
   event.untouched = order.block_is_as_given_up;
   note_erasures(event, before, order, erasure_repeats);

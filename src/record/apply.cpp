@@ -303,6 +303,8 @@ Verdict on(JobRecord& record, const BeginJob& event) {
   record.command.set(event.command);
   record.surroundings = event.surroundings;
   record.input = 0;
+  record.build = event.build;
+  record.build_noted_in = 0;
   record.erasures = event.erasures;
   record.erased_for = event.erased_for;
   record.begun = true;
@@ -481,6 +483,50 @@ Verdict on(JobRecord& record, const NoteMove&) {
   if (!record.active()) return overtaken;
   if (record.moved_cells) return needless;
   record.moved_cells = true;
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const NoteBuild& event) {
+  if (!record.runs(event.attempt)) return overtaken;
+  if (!record.build.conflicts_with(event.build)) {
+    if (record.build.processor == 0) record.build_noted_in = record.attempt;
+    return record.build.take_in(event.build) ? accepted : needless;
+  }
+  const NodeSet drained = record.drained | whole_hosts(record, NodeSet{}.set(raw(event.node)));
+  if (drained == record.drained) return needless;
+  if (fits_in_record(drained)) {
+    record.drained = drained;
+  } else {
+    end_run(record, State::failed, 1,
+            "too many hosts differ in their libraries or processors; list hosts of one kind");
+  }
+  return accepted;
+}
+
+// Each restart drains a host more, so these need not count as stalls.
+Verdict on(JobRecord& record, const ShunHosts& event) {
+  if (!record.runs(event.attempt) || record.stop == Stop::saved) return overtaken;
+  const NodeSet working = whole_hosts(record, set_of(placement(record)));
+  const NodeSet agreeing = working & ~record.drained;
+  const NodeSet others_drained = record.drained ^ working;
+  // The first rank to speak has set the build, and may be on the odd host itself.
+  const bool outvoted = event.at_restore && record.build_noted_in == record.attempt && agreeing.any() &&
+                        2 * agreeing.count() < working.count() && fits_in_record(others_drained);
+  if (outvoted) {
+    record.drained = others_drained;
+    record.build = {};
+  }
+  const std::string why = outvoted ? "some hosts have other libraries or processors than most" : event.why;
+  const std::size_t left = (record.usable & ~record.drained).count();
+  if (record.can_move() && left != 0 &&
+      2 * left >= std::min<std::size_t>(record.ranks, record.usable.count())) {
+    record.after_loss = !event.at_restore;
+    restart(record, why);
+  } else {
+    end_run(record, State::failed, 1,
+            why + ". Give the job what it began with, or --resume to carry on with this");
+    record.blame = Blame::program;
+  }
   return accepted;
 }
 

@@ -19,6 +19,8 @@ constexpr Format current_format{0x3562'6f6a'6d73'6466, 414};  // "fdsmjob5"
 /// These come before the end of the command. It is the room that the fourth format left empty.
 constexpr std::size_t fewest_legs = 6;
 using Length = std::uint16_t;
+/// Of their count. The libraries come after the ranges, where earlier records have their restarts.
+constexpr std::size_t libraries_at = current_format.sets_at - sizeof(Length);
 
 /// The stored order. A new field goes at the end, and is zero in the records from before it.
 template <class Record, class Visit>
@@ -39,6 +41,7 @@ void for_each_field(Record& r, Visit&& visit) {
   all(r.stop, r.lineage, r.origin, r.filling, r.branches, r.at_start, r.move, r.copy_seen, r.steps_before);
   all(r.run_id, r.job_id, r.stopper, r.blame, r.fewest_hosts, r.resumed);
   all(r.stake.kind, r.stake.command_digest, r.stake.guarded);
+  all(r.build.processor, r.build_noted_in);
 }
 
 /// A bit a node, without the zero bytes at the end.
@@ -85,6 +88,17 @@ struct Writer {
       (*this)(run_id);
       (*this)(from);
     }
+  }
+  /// The first ones, as many as fit.
+  void libraries(std::span<const Library> all) {
+    all = all.first(std::min(all.size(), (page.size() - at) / sizeof(Library)));
+    for (const auto& [name, code] : all) {
+      (*this)(name);
+      (*this)(code);
+    }
+    const std::size_t end = std::exchange(at, libraries_at);
+    (*this)(static_cast<Length>(all.size()));
+    at = end;
   }
   /// The newest first, and as many as fit.
   void restarts(const std::vector<Restart>& all) {
@@ -155,6 +169,14 @@ struct Reader {
     }
     return all;
   }
+  std::vector<Library> libraries(std::size_t count) {
+    std::vector<Library> all(std::min({count, most_libraries, rest.size() / sizeof(Library)}));
+    for (auto& [name, code] : all) {
+      (*this)(name);
+      (*this)(code);
+    }
+    return all;
+  }
   std::vector<Restart> restarts() {
     for (std::vector<Restart> all;;) {
       Restart one;
@@ -189,7 +211,7 @@ std::array<std::byte, page_size> encode(const JobRecord& record) {
   writer(record.revision);
   writer(current_format.name);
   for_each_field(record, writer);
-  INVARIANT(writer.at <= current_format.sets_at, "the job record has too many fields");
+  INVARIANT(writer.at <= libraries_at, "the job record has too many fields");
   writer.at = current_format.sets_at;
   for (const NodeSet* set : {&record.launchers, &record.usable, &record.placed}) writer.bytes(bits_of(*set));
   writer.bytes(record.reason.get());
@@ -199,6 +221,7 @@ std::array<std::byte, page_size> encode(const JobRecord& record) {
   writer.legs(record.legs, sizeof(Length) + command.size() + for_ranges);
   writer.bytes(command, for_ranges);
   for (const NodeSet* set : {&record.drained, &record.slow}) writer.ranges(*set);
+  writer.libraries(record.build.libraries);
   writer.restarts(record.restarts);
   return writer.page;
 }
@@ -225,6 +248,9 @@ std::optional<JobRecord> decode(std::span<const std::byte, page_size> page) {
   if (!reader.whole) return std::nullopt;
   // An earlier version's page may end here, and the rest then reads as zeros.
   for (NodeSet* set : {&record.drained, &record.slow}) *set = reader.ranges();
+  Length libraries = 0;
+  Reader{page.subspan(libraries_at)}(libraries);
+  record.build.libraries = reader.libraries(libraries);
   record.restarts = reader.restarts();
   if (is_fourth) upgrade_fourth(record);
   return record;

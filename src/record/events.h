@@ -71,6 +71,7 @@ struct BeginJob {
   bool restores = false;   ///< That copy is of this job, which restores.
   bool guarded = false;    ///< See Stake.
   bool untouched = false;  ///< Nobody has written to the reserved block since its job was given up.
+  Build build{};           ///< That its ranks must have.
 };
 
 /// From a loader that has found the copy damaged, and takes an earlier one.
@@ -194,6 +195,19 @@ struct NoteChange {
 /// See JobRecord::moved_cells .
 struct NoteMove {};
 
+/// The job's build grows by the rank's. If the two conflict, that node's host is drained instead.
+struct NoteBuild {
+  std::uint32_t attempt = 0;
+  NodeId node{};
+  Build build;
+};
+/// From a rank whose build conflicts. The job starts again on the other hosts, or fails if too few are left.
+struct ShunHosts {
+  std::uint32_t attempt = 0;
+  std::string why;
+  bool at_restore = true;  ///< Every rank has noted its build, and none has made a step.
+};
+
 /// The three steps of a job's restore: its first rank has called, all have come to rest, and every shard has
 /// run it.
 struct HoldBlock {
@@ -298,12 +312,12 @@ struct UndoLoad {
   Seen seen;
 };
 
-struct Event
-    : std::variant<BeginRun, BeginJob, FallBack, BeginAttempt, LoseAttempt, OfferNodes, Drain,
-                   ReplaceStraggler, WithdrawNodes, RemoveHost, EndRun, Abandon, AskToStop, NoteInput,
-                   NoteUnattached, NoteChange, NoteMove, HoldBlock, OrderRestore, ConcludeRestore, CloseBlock,
-                   ReopenBlock, Commit, OrderLoneRestore, Rewound, AcceptLoss, PinCheckpoint, PinForArchive,
-                   Unpin, FenceLoader, BeginLoad, CancelLoad, NoteNames, UndoLoad, ReserveBlock> {
+struct Event : std::variant<BeginRun, BeginJob, FallBack, BeginAttempt, LoseAttempt, OfferNodes, Drain,
+                            ReplaceStraggler, WithdrawNodes, RemoveHost, EndRun, Abandon, AskToStop,
+                            NoteInput, NoteUnattached, NoteBuild, ShunHosts, NoteChange, NoteMove, HoldBlock,
+                            OrderRestore, ConcludeRestore, CloseBlock, ReopenBlock, Commit, OrderLoneRestore,
+                            Rewound, AcceptLoss, PinCheckpoint, PinForArchive, Unpin, FenceLoader, BeginLoad,
+                            CancelLoad, NoteNames, UndoLoad, ReserveBlock> {
   using variant::variant;
 };
 

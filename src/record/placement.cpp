@@ -86,6 +86,18 @@ HostRuns host_runs_of(std::span<const std::size_t> slots) {
   return runs;
 }
 
+NodeSet whole_hosts(const JobRecord& record, const NodeSet& nodes) {
+  NodeSet all = nodes;
+  std::size_t first = 0;
+  for (const HostRun& run : record.host_runs) {
+    for (std::size_t host = 0; host < run.hosts; ++host, first += run.slots) {
+      const NodeSet machine = ~(~NodeSet{} << run.slots) << first;
+      if ((machine & nodes).any()) all |= machine;
+    }
+  }
+  return all;
+}
+
 std::uint32_t crowding(std::span<const NodeId> placement) {
   std::vector<std::uint32_t> load(most_nodes);
   for (const NodeId node : placement) ++load[raw(node)];

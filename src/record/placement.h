@@ -25,6 +25,9 @@ namespace fdsm::job {
 /// are taken for as large as the largest of them, which still keeps extra ranks apart.
 [[nodiscard]] HostRuns host_runs_of(std::span<const std::size_t> slots);
 
+/// Those nodes, and the others of their machines.
+[[nodiscard]] NodeSet whole_hosts(const JobRecord& record, const NodeSet& nodes);
+
 /// The most ranks that share one node.
 [[nodiscard]] std::uint32_t crowding(std::span<const NodeId> placement);
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "core/calls.h"
+#include "record/build.h"
 #include "record/pages.h"
 
 namespace fdsm::job {
@@ -214,8 +215,10 @@ struct JobRecord {
   /// The `run_id` of its first run. Runs that only continue it keep this, on whichever cluster.
   std::uint64_t job_id = 0;
   Text<512> command;
-  std::uint32_t surroundings = 0;  ///< A digest of its working folder, libraries and modules, or zero.
+  std::uint32_t surroundings = 0;  ///< A digest of its working folder and array index, or zero.
   std::uint32_t input = 0;         ///< One of what rank 0 has been offered as its standard input.
+  Build build;
+  std::uint32_t build_noted_in = 0;  ///< The attempt that has set it, or zero for another run's.
   Erasures erasures;
   std::uint32_t erased_for = 0;  ///< Goes with `erasures`: the last one's job, and whether that came before.
   bool restores = false;         ///< It has called fdsm_restore, so it can be started again.

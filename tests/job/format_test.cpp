@@ -136,6 +136,17 @@ TEST_F(FirstFormat, StoredAgainItLosesNothing) {
   EXPECT_EQ(record.command.get(), "./model 40");
 }
 
+TEST(CurrentFormat, TheMostLibrariesFitBesideAllElseOf400NodesAndBeforeTheRestarts) {
+  JobRecord full{.revision = 1, .build = {2, std::vector(most_libraries, Library{3, 4})}};
+  full.launchers = full.usable = full.placed = ~(~NodeSet{} << 400);
+  full.reason.set(std::string(300, 'r'));
+  full.command.set(std::string(600, 'c'));
+  full.legs.resize(most_legs);
+  EXPECT_EQ(decode(encode(full)).value().build, full.build);
+  full.restarts.push_back({1, 2, false, "a cause"});
+  EXPECT_EQ(decode(encode(full)).value().restarts.at(0).cause, "a cause");
+}
+
 TEST(CurrentFormat, TheLargestClusterCostsOnlyTheEndOfTheCommandAndTheOldestLegs) {
   JobRecord full{.revision = 1};
   full.launchers = full.usable = full.placed = ~NodeSet{};

@@ -93,6 +93,8 @@ std::vector<Event> events_for(const World& world) {
                             NoteChange{r.attempt},
                             NoteMove{},
                             NoteUnattached{r.attempt},
+                            NoteBuild{r.attempt, {}, {1}},
+                            ShunHosts{r.attempt},
                             HoldBlock{r.attempt},
 
                             CloseBlock{r.attempt},

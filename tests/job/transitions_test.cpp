@@ -1,6 +1,9 @@
 // What lost and returning hosts do to a run.
 #include <gtest/gtest.h>
 
+#include <random>
+#include <set>
+
 #include "record/events.h"
 #include "record/placement.h"
 
@@ -54,6 +57,52 @@ TEST_F(Transitions, HostsThatAreFoundLostInTurnUseUpOneRestartAndOneThatKeepsRet
   regain_host(3);
   begin_attempt(0);
   EXPECT_EQ(lose(3), State::failed);
+}
+
+TEST_F(Transitions, ANewJobTakesTheBuildOfMostHostsWhicheverSpeaksFirst) {
+  start(4, true);
+  const Build odd{1, {{7, 70}}};
+  const Build usual{1, {{7, 71}}};
+  submit(NoteBuild{1, NodeId{2}, odd});
+  for (const NodeId node : {NodeId{0}, NodeId{1}, NodeId{3}}) submit(NoteBuild{1, node, usual});
+  submit(ShunHosts{1});
+  EXPECT_EQ(record.drained, only(2));
+  begin_attempt(0);
+  submit(NoteBuild{2, NodeId{4}, usual});
+  EXPECT_EQ(record.build, usual);
+}
+
+// The model: hosts are of some kinds, and their ranks speak in any order.
+TEST_F(Transitions, AJobWorksOnlyOnHostsOfOneKindAndNeverChangesIt) {
+  for (std::uint32_t seed = 0; seed < 2000; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random{seed};
+    record = {};
+    start(1 + random() % 9, true);
+    std::set<std::uint8_t> worked_on;
+    std::array<std::uint8_t, 5> kinds{1, 1, 1, 1, 1};
+    for (int change = random() % 3; change > 0; --change) kinds.at(random() % 5) = 2 + random() % 2;
+    for (int rounds = 0, restarts = 0; rounds < 4 && record.active(); begin_attempt(0)) {
+      std::vector<NodeId> nodes = placement(record);
+      std::ranges::shuffle(nodes, random);
+      for (const NodeId node : nodes)
+        record = job::apply(record, NoteBuild{record.attempt, node, {kinds.at(raw(node))}}).value_or(record);
+      if (std::ranges::any_of(nodes,
+                              [&](NodeId node) { return record.build.processor != kinds.at(raw(node)); })) {
+        submit(ShunHosts{record.attempt});
+        ASSERT_LE(++restarts, 5);
+        if (record.active()) continue;
+        ASSERT_TRUE(rounds != 0 || std::ranges::count(kinds, 1) < 4 || record.ranks < 3)
+            << "one odd host ends a job";
+        break;
+      }
+      for (const NodeId node : nodes) worked_on.insert(kinds.at(raw(node)));
+      submit(Commit{record.attempt, ++rounds + 0U});
+      kinds.at(random() % 5) = 1 + random() % 3;
+      lose_attempt();
+    }
+    ASSERT_LE(worked_on.size(), 1U);
+  }
 }
 
 TEST_F(Transitions, ALostSpareDisturbsNobody) {

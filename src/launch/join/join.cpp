@@ -97,7 +97,8 @@ class Member {
     const bool stops =
         blame_ != job::Blame::program && stop_signal_ == 0 && enlistment_.stop_after_loss(status, why);
     const bool told = enlistment_.close(status, why, blame_) && record.run == run_;
-    const bool ended_by_record = record.stopped() || record.reason.get() == job::why_not_restore(record);
+    const bool ended_by_record =
+        record.stopped() || record.drained.any() || record.reason.get() == job::why_not_restore(record);
     if (told && ended_by_record && rank_ == 0) say("the job has ended: {}", record.reason.get());
     // The first failure ends the other ranks, and is the one that counts.
     if (told && record.state == State::failed && record.reason.get() != why) return record.status;

@@ -1,0 +1,39 @@
+// Keeps a rank from going on with a job whose other ranks or attempts have run other code. See
+// record/build.h.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "job/record.h"
+
+namespace fdsm {
+
+/// For any thread of a rank.
+class OwnBuild {
+ public:
+  /// With the record that the rank has joined by.
+  explicit OwnBuild(job::JobRecord record) : record_(std::move(record)), attempt_(record_.attempt) {}
+
+  /// Adds this process's build to the job's, or has its host noted as one that differs.
+  [[nodiscard]] job::Tried<> before_restore(Connection& connection, Timeout timeout);
+  /// All ranks have had their say by now. If this one differs, it ends the attempt and never returns.
+  void after_restore(Connection& connection) const;
+  /// Both of those, if the process has restored and has loaded something since. Otherwise it is cheap.
+  [[nodiscard]] job::Tried<> before_step(Connection& connection, Timeout timeout);
+
+ private:
+  [[nodiscard]] job::Tried<> compare(Connection& connection, Timeout timeout);
+  void look_at_loaded_objects();
+  [[nodiscard]] std::string difference() const;
+  void leave_if_different(Connection& connection, bool at_restore) const;
+
+  mutable std::mutex mutex_;
+  job::JobRecord record_;
+  const std::uint32_t attempt_;
+  job::Build own_;
+  std::map<std::string, std::uint32_t> names_;  ///< Library::name by path, or zero for what is not compared.
+  int objects_compared_ = 0;
+};
+
+}  // namespace fdsm
