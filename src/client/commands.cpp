@@ -82,7 +82,6 @@ std::string without_fork(const std::string& line) {
 
 /// libc's keeps the shell's pid to itself.
 int run_in_shell(const char* line) {
-  report_unseen_files();
   if (siginfo_t child{}; line == nullptr || ::waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) != 0)
     return plain_system(line);  // It has started no worker.
   const Deafness deafness;
@@ -129,7 +128,6 @@ void watch_commands() {
 }
 
 void note_command(pid_t command) {
-  report_unseen_files();
   const int before = errno;
   if (Farewell* const farewell = farewell_in_reach()) {
     const Uncancellable whole;

@@ -6,6 +6,9 @@
 #include <sstream>
 
 #if defined(__x86_64__) && __has_include(<sys/platform/x86.h>)
+#ifndef _Bool
+#define _Bool bool  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-dcl*): that header is for C.
+#endif
 #include <sys/platform/x86.h>
 #endif
 

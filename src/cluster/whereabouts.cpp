@@ -174,7 +174,7 @@ void Whereabouts::tell(const Site& site, Order& order) const {
 }
 
 fs::path Whereabouts::input_note(const Site& site) const {
-  return place_.empty() ? site.folder.root / "inputs"
+  return place_.empty() ? site.folder.root / ".fdsm-inputs"
                         : path_of("inputs", digest_of({job_, site.path_on_any_host()}));
 }
 

@@ -20,7 +20,7 @@ class Whereabouts {
   [[nodiscard]] Result<> check_may_begin(const Site& site) const;
   /// Puts into the order what speaks against starting over, or going on, on this cluster.
   void tell(const Site& site, Order& order) const;
-  /// See InputNote.
+  /// See InputWatch.
   [[nodiscard]] std::filesystem::path input_note(const Site& site) const;
   /// Before this host joins a run. The note lasts as long as the result does.
   [[nodiscard]] std::shared_ptr<void> announce(const Site& site) const;

@@ -1,8 +1,11 @@
-// Ranks tell their launcher which files they open, through a pipe. Each report is one write: a FileUse, an
-// absolute path, and a zero.
+// Ranks tell their launcher which files they open, through a pipe. Each report is one write: a FileUse, a
+// stamp in hex with spaces after it, an absolute path, and a zero.
 #pragma once
 
 #include <sys/stat.h>
+
+#include <array>
+#include <cstdint>
 
 namespace fdsm::job {
 
@@ -18,7 +21,18 @@ enum class FileUse : char {
   /// Opened for both, as Fortran does by default. It counts as written until it is `left_as_found`.
   either = 'e',
   left_as_found = 'l',
-  unseen = 'u',  ///< It runs a command, which may write any file.
 };
+
+inline constexpr std::size_t stamp_digits = 16;
+
+/// A stamp is the XXH3 of these. The rank takes it, since the file may change before its launcher looks.
+[[nodiscard]] inline std::array<std::int64_t, 6> facts_for_stamp(const struct stat& status) {
+  return {static_cast<std::int64_t>(status.st_ino),
+          status.st_size,
+          status.st_mtim.tv_sec,
+          status.st_mtim.tv_nsec,
+          status.st_ctim.tv_sec,
+          status.st_ctim.tv_nsec};
+}
 
 }  // namespace fdsm::job

@@ -458,12 +458,14 @@ Tried<> Launcher::start_attempt() {
                                   has_loaded_a_result(record_, order_)});
 }
 
-std::string Launcher::changed_input() {
-  const bool has_work = record_.has_checkpoint && !record_.at_start && record_.filling == 0;
-  if (!has_work || (record_.attempts == 1 && was_asked_by_hand(order_))) return "";
+std::string Launcher::changed_input(bool has_rank_zero) {
+  if (record_.filling != 0) return "";
   std::vector<std::string> may_change = order_.may_change;
-  may_change.push_back(site_.folder.root / "node-*");
-  return input_watch_.changed_file(record_.job_id, may_change);
+  for (const char* ours : {"node-*", "rank-*.pid", "cluster.toml"})
+    may_change.push_back(site_.folder.root / ours);
+  if (!record_.has_checkpoint || (was_asked_by_hand(order_) && !input_watch_.has_followed()))
+    may_change = {"*"};
+  return input_watch_.changed_file(record_, has_rank_zero, may_change);
 }
 
 Tried<> Launcher::take_up_attempt() {
@@ -487,9 +489,7 @@ Tried<> Launcher::take_up_attempt() {
       needed.any(), has_rank_zero,
       input_noted_in_ == attempt ? std::nullopt : std::optional{InputMark{record_.input}}};
   const auto start_ranks = [&](RankInput input) {
-    if (has_rank_zero && record_.filling == 0) {
-      std::ranges::copy(input_watch_.follow(record_.job_id), std::back_inserter(input.environment));
-    }
+    if (record_.filling == 0) std::ranges::copy(input_watch_.follow(), std::back_inserter(input.environment));
     return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
   };
   attempt_.emplace(supervisor_, record_, order_, call_timeout_);
@@ -501,7 +501,7 @@ Tried<> Launcher::take_up_attempt() {
     attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));
   } else if (digest_of_program(supervisor_.program().path, order_.command) != order_.program_digest) {
     end_run({1, "the program has changed since the job started; --resume carries on with the new one"});
-  } else if (const std::string path = has_rank_zero ? changed_input() : ""; !path.empty()) {
+  } else if (const std::string path = changed_input(has_rank_zero); !path.empty()) {
     end_run({1, fmt::format("{} has changed since the job read it. Put it back, or give --continue if that "
                             "does not matter now, or --may-change if it never does",
                             path)});
@@ -583,6 +583,7 @@ void Launcher::take_leave() {
   succession_watch_.reset();
   const bool seen_the_end = run_ != 0 && record_.run == run_ && !record_.active();
   whereabouts_.forget_hosts_if_done(site_, record_, seen_the_end);
+  if (seen_the_end && record_.last_job.finished) input_watch_.remove_notes();
   if (seen_the_end && !record_.has_checkpoint && !record_.last_job.finished) note_taking_part(site_, false);
   depart({}, seen_the_end ? 2 * call_timeout_ : Duration{});
   if (seen_the_end && record_.state != State::abandoned &&

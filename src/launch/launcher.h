@@ -79,7 +79,7 @@ class Launcher {
   job::Tried<> start_attempt();
   job::Tried<> take_up_attempt();
   /// A file that keeps this attempt from going on where the last one stopped, or nothing.
-  [[nodiscard]] std::string changed_input();
+  [[nodiscard]] std::string changed_input(bool has_rank_zero);
   job::Tried<> attend_attempt();
 
   job::Tried<> submit(const job::Event& event);
@@ -100,7 +100,7 @@ class Launcher {
 
   Admission admission_{site_, order_, call_timeout_};
   Preparation preparation_{site_, call_timeout_, limits_.give_up_after};
-  InputWatch input_watch_{whereabouts_.input_note(site_)};
+  InputWatch input_watch_{whereabouts_.input_note(site_), site_.host()};
   Narrator narrator_;
   Lookout lookout_{supervisor_, call_timeout_};
   LossWatch loss_watch_{site_, order_};

@@ -88,7 +88,7 @@ inline constexpr const char* work_is_elsewhere =
 /// Somebody has just asked this job to go on, and so has had a chance to think of its inputs.
 [[nodiscard]] inline bool was_asked_by_hand(const Order& order) {
   const bool continues = order.uses_block && !order.unasked && !order.is_unit;
-  return order.batch_job.requeues == 0 && (order.resume || continues);
+  return order.batch_job.requeues == 0 && order.own_job == 0 && (order.resume || continues);
 }
 /// True with --fresh, unless a requeued script would erase its own progress.
 [[nodiscard]] bool erases(const job::JobRecord& record, const Order& order);

@@ -147,12 +147,14 @@ class Lists(HostsTest):
     def test_status_names_the_host_whose_list_differs_and_the_node_that_this_shuts_out(self) -> None:
         self.list_hosts(5)
         self.bring_up(5)
+        run(FDSM, "cluster", "down", "--dir", self.dir_of(0))
         description = self.dir_of(0) / "cluster.toml"
         description.write_text(description.read_text().replace(f'"{self.prefix}5"', f'"{self.prefix}20"'))
+        run(FDSM, "cluster", "up", "--no-wait", "--dir", self.dir_of(0), "--host", f"{self.prefix}1")
 
         def named() -> bool:
             said = attempt(FDSM, "status", "--dir", self.dir_of(1))[1]
-            return bool(re.search(r"(?s)list is not that of node 0 [^,\n]*\n.*unheard +node 4 ", said))
+            return bool(re.search(r"(?s)list is not that of node 0 [^,\n]*\n.*unheard +node 0 ", said))
 
         eventually(named, "status named the cause")
 

@@ -9,7 +9,6 @@ import time
 import unittest
 
 from jobs import STEPPER, JobTest, await_death, eventually, node_of_rank, node_pid, rank_pid, steps
-from known_issue import known_issue
 from user import Background, attempt, run
 
 # It reads a page before its restore. In its first run, its ranks then pass that page round for ever.

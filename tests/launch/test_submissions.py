@@ -209,17 +209,18 @@ class Members(BatchTest):
             (self.folder / name).write_text("b")
         self.assert_runs_nothing(1, "deck has changed", self.start(job=8))
 
-    def test_what_a_ranks_command_writes_is_no_changed_input(self):
+    def test_a_rank_that_runs_a_command_still_has_inputs(self):
         code = (
             "import fdsm, os, sys; block = fdsm.attach(); print('begins', block.restore());"
             "open('log').read(); os.system('true'); block.checkpoint(1); sys.exit(3)"
         )
         self.use_model(f'{sys.executable} -c "{code}"')
-        for step in 0, 1:
-            # As that command would, had it outlasted the job.
-            (self.folder / "log").write_text(str(step))
-            status, output = self.start(job=7 + step).finish()
-            self.assertEqual((status, steps("begins", output)), (3, [step]), output)
+        (self.folder / "log").write_text("0")
+        self.assertEqual(self.start().finish()[0], 3)
+        (self.folder / "log").write_text("1")
+        self.assert_runs_nothing(1, "log has changed", self.start(job=8))
+        status, output = self.start("--may-change ./log", job=9).finish()
+        self.assertEqual((status, steps("begins", output)), (3, [1]), output)
 
     def test_a_new_submission_should_not_go_on_if_an_input_was_edited_while_the_job_ran(self):
         self.use_model(f"{STEPPER} {self.stop_file} <namelist")

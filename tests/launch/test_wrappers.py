@@ -5,7 +5,6 @@ import sys
 import unittest
 
 from jobs import HostsTest, steps
-from known_issue import known_issue
 from user import FDSM, Background, attempt, cluster
 
 # Once, in the middle of step 5, its last rank runs its first argument. A half-done step fails its check.

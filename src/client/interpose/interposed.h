@@ -42,8 +42,8 @@ void step_in_front_of_mpi(std::optional<std::uintptr_t> address = {});
 /// Steps in front of all these kinds, and of those that are loaded later.
 void follow_loading();
 
-/// The process runs a command. See job/opened_files.h. Safe in a child of vfork.
-void report_unseen_files();
+/// Returns `result`, which is that of a call that gives a file this name. See job/opened_files.h.
+int report_new_name(int result, int folder, const char* name);
 
 /// For the handlers that were installed before the library stood in front of libc.
 void admit_parking_in_handlers();

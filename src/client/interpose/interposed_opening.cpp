@@ -6,6 +6,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <algorithm>
 #include <charconv>
 #include <climits>
 #include <cstdio>
@@ -39,18 +40,23 @@ std::size_t find_path(int descriptor, std::span<char> room) {
 }
 
 /// With no `name`, of what `folder` itself stands for.
-void send(FileUse use, int folder, std::string_view name) {
+void send(FileUse use, int folder, std::string_view name, int descriptor) {
   std::array<char, PIPE_BUF / 4> report{static_cast<char>(use)};
-  std::size_t length = 1;
+  struct stat status{};
+  const bool is_open = descriptor >= 0 && ::fstat(descriptor, &status) == 0;
+  if (is_open && !S_ISREG(status.st_mode)) return;
+  const auto facts = job::facts_for_stamp(status);
+  std::fill_n(&report[1], job::stamp_digits, ' ');
+  std::to_chars(&report[1], &report[1 + job::stamp_digits], XXH3_64bits(facts.data(), sizeof facts), 16);
+  std::size_t length = 1 + job::stamp_digits;
   if (!name.starts_with('/')) {
-    length += find_path(folder, std::span{report}.subspan(1, report.size() - 2));
-    if (report[1] != '/') return;
+    length += find_path(folder, std::span{report}.subspan(length, report.size() - length - 1));
+    if (report[1 + job::stamp_digits] != '/') return;
     if (!name.empty()) report[length++] = '/';
   }
   if (length + name.size() >= report.size()) return;
   length += name.copy(&report[length], name.size()) + 1;
 
-  struct stat status{};
   if (bare(SYS_stat, word(launchers_pipe.data()), word(&status)) != 0 ||
       status.st_mode != job::opened_files_mode)
     return;
@@ -61,9 +67,10 @@ void send(FileUse use, int folder, std::string_view name) {
   bare(SYS_close, pipe);
 }
 
-int report(int result, FileUse use, int folder, const char* name) {
+/// A file that is read needs its `descriptor`.
+int report(int result, FileUse use, int folder, const char* name, int descriptor = -1) {
   const int error = errno;
-  if (result >= 0 && name != nullptr) send(use, folder, name);
+  if (result >= 0 && name != nullptr) send(use, folder, name, descriptor);
   errno = error;
   return result;
 }
@@ -83,15 +90,16 @@ int opened(int descriptor, int folder, const char* name, int flags) {
   if (has_fortran && is_followed(descriptor)) {
     const bool either = (flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR;
     found_as[descriptor] = either ? state_of(descriptor) : 0;
-    if (found_as[descriptor] != 0) return report(descriptor, FileUse::either, folder, name);
+    if (found_as[descriptor] != 0) return report(descriptor, FileUse::either, folder, name, descriptor);
   }
   const bool reads = (flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_APPEND)) == O_RDONLY;
-  return report(descriptor, reads ? FileUse::read : FileUse::written, folder, name);
+  return report(descriptor, reads ? FileUse::read : FileUse::written, folder, name, descriptor);
 }
 
 FILE* opened(FILE* file, const char* name, std::string_view mode) {
   const bool reads = mode.starts_with('r') && mode.find('+') == std::string_view::npos;
-  if (file != nullptr) report(0, reads ? FileUse::read : FileUse::written, AT_FDCWD, name);
+  if (file != nullptr)
+    report(0, reads ? FileUse::read : FileUse::written, AT_FDCWD, name, ::fileno_unlocked(file));
   return file;
 }
 
@@ -119,10 +127,6 @@ int create(const char* name, mode_t mode) { return named(plain<create>(name, mod
 FILE* open_stream(const char* name, const char* mode) {
   return opened(plain<open_stream>(name, mode), name, mode);
 }
-FILE* open_command(const char* line, const char* mode) {
-  report_unseen_files();
-  return plain<open_command>(line, mode);
-}
 FILE* reopen_stream(const char* name, const char* mode, FILE* file) {
   return opened(plain<reopen_stream>(name, mode, file), name, mode);
 }
@@ -149,7 +153,7 @@ Route route(void* libc, const char* name) {
   void* const libc = pipe == nullptr ? nullptr : ::dlopen("libc.so.6", RTLD_LAZY | RTLD_NOLOAD);
   if (libc == nullptr) return false;
   std::string_view{pipe}.copy(launchers_pipe.data(), launchers_pipe.size() - 1);
-  report(0, FileUse::read, STDIN_FILENO, "");
+  report(0, FileUse::read, STDIN_FILENO, "", STDIN_FILENO);
   for (const int output : {STDOUT_FILENO, STDERR_FILENO}) named(0, output, "");
   has_fortran = ::dlsym(RTLD_DEFAULT, "_gfortran_st_open") != nullptr;
   ::dlerror();
@@ -158,16 +162,16 @@ Route route(void* libc, const char* name) {
   return divert(std::array{
       route<open_file>(libc, "open"), route<open_at>(libc, "openat"), route<open_checked>(libc, "__open_2"),
       route<open_checked>(libc, "__open64_2"), route<create>(libc, "creat"),
-      route<open_command>(libc, "popen"), route<open_stream>(libc, "fopen"),
-      route<reopen_stream>(libc, "freopen"), route<reopen_stream>(libc, "freopen64"),
-      route<give_name<SYS_rename>>(libc, "rename"), route<give_name<SYS_link>>(libc, "link"),
-      route<give_name<SYS_symlink>>(libc, "symlink"), route<give_name_at<SYS_renameat>>(libc, "renameat"),
+      route<open_stream>(libc, "fopen"), route<reopen_stream>(libc, "freopen"),
+      route<reopen_stream>(libc, "freopen64"), route<give_name<SYS_rename>>(libc, "rename"),
+      route<give_name<SYS_link>>(libc, "link"), route<give_name<SYS_symlink>>(libc, "symlink"),
+      route<give_name_at<SYS_renameat>>(libc, "renameat"),
       route<give_name_at<SYS_renameat2>>(libc, "renameat2")});
 }();
 
 }  // namespace
 }  // namespace fdsm::opening
 
-void fdsm::report_unseen_files() {
-  if (opening::launchers_pipe.front() != 0) opening::report(0, job::FileUse::unseen, AT_FDCWD, "/");
+int fdsm::report_new_name(int result, int folder, const char* name) {
+  return opening::launchers_pipe.front() != 0 ? opening::named(result, folder, name) : result;
 }

@@ -96,11 +96,24 @@ bool readable(Address page) {
          errno != EFAULT;
 }
 
+/// An entry of a symbol table that has been diverted. dladdr does not find it again.
+struct DivertedSymbol {
+  const ElfW(Sym) * entry;
+  Address base;
+  const DivertedSymbol* next;
+};
+constinit std::atomic<const DivertedSymbol*> diverted_symbols{nullptr};
+
 class Diversion {
  public:
   void add(void* from, void* to) {
     if (from == nullptr || to == nullptr || from == to) return;
     const auto& route = routes_.emplace_back(reinterpret_cast<Address>(from), reinterpret_cast<Address>(to));
+    // Two parts of the library may want one function. The later one then stands in front of the earlier.
+    for (const DivertedSymbol* one = diverted_symbols; one != nullptr; one = one->next) {
+      if (one->base + one->entry->st_value == route.first)
+        overwrite(&one->entry->st_value, route.second - one->base);
+    }
     // A function has an entry for each of its names and versions, and one that was changed is not found
     // again.
     Dl_info object{};
@@ -108,6 +121,9 @@ class Diversion {
     while (::dladdr1(from, &object, &entry, RTLD_DL_SYMENT) != 0 && object.dli_saddr == from &&
            overwrite(&static_cast<ElfW(Sym)*>(entry)->st_value,
                      route.second - reinterpret_cast<Address>(object.dli_fbase))) {
+      auto* const noted =
+          new DivertedSymbol{static_cast<ElfW(Sym)*>(entry), word(object.dli_fbase), diverted_symbols};
+      while (!diverted_symbols.compare_exchange_weak(noted->next, noted)) continue;
     }
   }
 

@@ -20,7 +20,8 @@ constinit std::atomic<std::uint64_t> last_step{0};
 int plain_rename(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) {
   const Arguments arguments{static_cast<unsigned>(from_folder), word(from), static_cast<unsigned>(to_folder),
                             word(to), flags};
-  return static_cast<int>(unchecked_syscall(flags == 0 ? SYS_renameat : SYS_renameat2, arguments));
+  const long result = unchecked_syscall(flags == 0 ? SYS_renameat : SYS_renameat2, arguments);
+  return report_new_name(static_cast<int>(result), to_folder, to);
 }
 
 /// From the root, and with no link before its last name. Empty if its folder is missing.

@@ -5,9 +5,13 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <charconv>
+#include <fstream>
 #include <iomanip>
+#include <set>
 #include <sstream>
 
+#include "job/opened_files.h"
 #include "launch/program_digest.h"
 #include "system/files.h"
 
@@ -19,34 +23,23 @@ std::optional<std::uint64_t> stamp_of(const std::string& path) {
   // NFS shows what another host has written only once the file is opened.
   if (const Fd file{::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)}; file)
     ::fstat(file.get(), &status);
-  const std::array<std::int64_t, 6> facts{static_cast<std::int64_t>(status.st_ino),
-                                          status.st_size,
-                                          status.st_mtim.tv_sec,
-                                          status.st_mtim.tv_nsec,
-                                          status.st_ctim.tv_sec,
-                                          status.st_ctim.tv_nsec};
+  const auto facts = job::facts_for_stamp(status);
   return XXH3_64bits(facts.data(), sizeof facts);
 }
 
-std::string InputNote::changed_file(std::span<const std::string> may_change) const {
-  for (const auto& [path, file] : files) {
-    const auto names_it = [&](const std::string& pattern) {
-      return ::fnmatch((pattern.starts_with('/') ? pattern : "*/" + pattern).c_str(), path.c_str(), 0) == 0;
-    };
-    if (!file.varies && std::ranges::none_of(may_change, names_it) &&
-        stamp_of(path).value_or(file.stamp) != file.stamp &&
-        (file.digest == 0 || digest_of_file(path, 1) != file.digest))
-      return path;
-  }
-  return "";
+std::array<std::uint64_t, 2> names_of(std::uint64_t job_id, const std::string& path) {
+  std::error_code ignored;
+  const auto digest = [&](const std::string& name) {
+    return XXH3_64bits_withSeed(name.data(), name.size(), job_id);
+  };
+  return {digest(path), digest(std::filesystem::weakly_canonical(path, ignored))};
 }
 
-InputNote InputNote::from(const std::filesystem::path& file) {
+InputNote InputNote::from(const std::filesystem::path& file, std::uint64_t job_id) {
   InputNote note;
   std::istringstream words{read_own_file(file).value_or("")};
-  std::uint32_t unused = 0;
-  words >> note.job_id >> unused;
   std::string path;
+  if (!std::getline(words >> note.job_id, path) || note.job_id != job_id) return {job_id};
   for (InputFile one; words >> one.stamp >> one.digest >> one.varies >> std::quoted(path);)
     note.files[path] = one;
   return note;
@@ -54,10 +47,70 @@ InputNote InputNote::from(const std::filesystem::path& file) {
 
 std::string InputNote::text() const {
   std::ostringstream words;
-  words << job_id << " 0\n";
+  words << job_id << '\n';
   for (const auto& [path, one] : files)
     words << fmt::format("{} {} {:d} ", one.stamp, one.digest, one.varies) << std::quoted(path) << '\n';
   return words.str();
+}
+
+std::filesystem::path InputNotes::note_of(std::size_t host) const {
+  return host == 0 ? stem.string() : fmt::format("{}-{}", stem.string(), host);
+}
+
+std::filesystem::path InputNotes::outputs_of(std::size_t host) const {
+  return fmt::format("{}-{}.written", stem.string(), host);
+}
+
+std::vector<std::size_t> InputNotes::hosts() const {
+  std::set<std::size_t> found{0};
+  const std::string start = stem.filename().string() + "-";
+  std::error_code failed;
+  for (std::filesystem::directory_iterator entry{stem.parent_path(), failed}; entry != end(entry);
+       entry.increment(failed)) {
+    const std::string name = entry->path().filename();
+    std::uint16_t host = 0;
+    if (name.starts_with(start)) std::from_chars(name.data() + start.size(), name.data() + name.size(), host);
+    found.insert(host);
+  }
+  return {found.begin(), found.end()};
+}
+
+std::string changed_file(const InputNote& note, const InputNotes& all,
+                         std::span<const std::string> may_change) {
+  std::map<std::string, InputFile> suspects = note.files;
+  std::erase_if(suspects, [&](const auto& entry) {
+    const std::string& path = entry.first;
+    const auto names_it = [&](const std::string& pattern) {
+      const std::string plain = std::filesystem::path{pattern}.lexically_normal();
+      return path == plain_path(pattern) ||
+             ::fnmatch((plain.starts_with('/') ? plain : "*/" + plain).c_str(), path.c_str(), 0) == 0;
+    };
+    return entry.second.varies || std::ranges::any_of(may_change, names_it) ||
+           stamp_of(path).value_or(entry.second.stamp) == entry.second.stamp;
+  });
+  // Usually there are none, and no host need read hundreds of others' notes.
+  if (suspects.empty()) return "";
+  std::multimap<std::uint64_t, std::string> by_name;
+  for (const auto& [path, file] : suspects) {
+    for (const std::uint64_t name : names_of(note.job_id, path)) by_name.emplace(name, path);
+  }
+  for (const std::size_t host : all.hosts()) {
+    for (const auto& [path, theirs] : InputNote::from(all.note_of(host), note.job_id).files) {
+      const auto ours = suspects.find(path);
+      if (ours == suspects.end()) continue;
+      if (ours->second.digest == 0 && ours->second.stamp == theirs.stamp) ours->second.digest = theirs.digest;
+      if (theirs.varies) suspects.erase(ours);
+    }
+    if (!is_own_file(all.outputs_of(host))) continue;
+    std::ifstream outputs{all.outputs_of(host)};
+    for (std::uint64_t name = 0; outputs >> name;) {
+      for (auto [one, last] = by_name.equal_range(name); one != last; ++one) suspects.erase(one->second);
+    }
+  }
+  for (const auto& [path, file] : suspects) {
+    if (file.digest == 0 || digest_of_file(path, 1) != file.digest) return path;
+  }
+  return "";
 }
 
 }  // namespace fdsm::launch

@@ -1,13 +1,15 @@
-// The files that a job has read. They show that a new submission has other inputs, but never that it has the
+// The files that a job has read. They show that an attempt would have other inputs, but never that it has the
 // same.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <map>
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 namespace fdsm::launch {
 
@@ -19,17 +21,32 @@ struct InputFile {
 
 /// Nothing unless it is a regular file.
 [[nodiscard]] std::optional<std::uint64_t> stamp_of(const std::string& path);
+/// Digests of the job and the path: as it is, and without links.
+[[nodiscard]] std::array<std::uint64_t, 2> names_of(std::uint64_t job_id, const std::string& path);
 
+/// One host's.
 struct InputNote {
   std::uint64_t job_id = 0;
   std::map<std::string, InputFile> files;
 
-  /// The path of one that has other bytes now, or nothing. One that is gone may have been temporary, or
-  /// another host's.
-  [[nodiscard]] std::string changed_file(std::span<const std::string> may_change) const;
-
-  [[nodiscard]] static InputNote from(const std::filesystem::path& file);
+  /// Empty if it is of another job.
+  [[nodiscard]] static InputNote from(const std::filesystem::path& file, std::uint64_t job_id);
   [[nodiscard]] std::string text() const;
 };
+
+/// Where hosts keep their notes. Beside each is a list of the names_of() all that its ranks have written.
+struct InputNotes {
+  std::filesystem::path stem;
+
+  [[nodiscard]] std::filesystem::path note_of(std::size_t host) const;
+  [[nodiscard]] std::filesystem::path outputs_of(std::size_t host) const;
+  /// Those that have either.
+  [[nodiscard]] std::vector<std::size_t> hosts() const;
+};
+
+/// The path of a file in `note` that has other bytes now, and that no host knows the job to change itself.
+/// One that is gone may have been temporary.
+[[nodiscard]] std::string changed_file(const InputNote& note, const InputNotes& all,
+                                       std::span<const std::string> may_change);
 
 }  // namespace fdsm::launch

@@ -4,12 +4,14 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <charconv>
 #include <condition_variable>
 #include <mutex>
 #include <set>
 #include <thread>
 #include <unordered_set>
 
+#include "config/disks.h"
 #include "job/opened_files.h"
 #include "launch/program_digest.h"
 #include "system/files.h"
@@ -23,6 +25,8 @@ using job::FileUse;
 constexpr int room_for_reports = 1 << 20;
 constexpr std::chrono::milliseconds between_saves{100};
 constexpr std::chrono::seconds time_for_last_digests{2};
+/// Only one host reads a larger file from a server, which hundreds would overwhelm.
+constexpr std::uintmax_t most_bytes_for_all_hosts = 16 << 20;
 
 /// Hosts differ in the system's files, and any program may change a cache or a setting.
 bool may_be_input(const std::string& path, const std::string& here) {
@@ -53,16 +57,21 @@ std::string without_dots(const fs::path& path) {
 /// Nobody waits for its thread, since a file may be huge or its server down.
 class InputWatch::Collector {
  public:
-  Collector(fs::path file, Fd outlet, Fd inlet)
-      : file_(std::move(file)), outlet_(std::move(outlet)), inlet_(std::move(inlet)) {}
+  Collector(fs::path file, fs::path outputs, Fd outlet, Fd inlet)
+      : file_(std::move(file)),
+        outputs_(std::move(outputs)),
+        outlet_(std::move(outlet)),
+        inlet_(std::move(inlet)) {}
 
   [[nodiscard]] int inlet() const { return inlet_.get(); }
 
-  void begin(InputNote note) {
+  void begin(InputNote note, bool reads_all) {
     const std::scoped_lock lock{mutex_};
+    reads_all_ = reads_all;
+    open_for_either_.clear();
     note_ = std::move(note);
     read_.clear();
-    for (auto& [path, file] : note_.files) restamp(path, file);
+    for (auto& [path, file] : note_.files) restamp(path, file, stamp_of(path).value_or(file.stamp));
     unsaved_ = true;
     save();
     wake();
@@ -75,9 +84,13 @@ class InputWatch::Collector {
     wake();
   }
 
-  void end() {
+  void end(bool is_needed) {
     std::unique_lock lock{mutex_};
     take_reports();
+    if (!is_needed) {
+      unread_.clear();
+      file_.clear();
+    }
     ended_ = true;
     wake();
     idle_.wait_for(lock, time_for_last_digests, [this] { return unread_.empty(); });
@@ -86,19 +99,20 @@ class InputWatch::Collector {
   }
 
   void run() {
+    using Clock = std::chrono::steady_clock;
+    Clock::time_point saved_at{};
     for (std::unique_lock lock{mutex_}; !ended_ || !unread_.empty();) {
+      const int patience = !unread_.empty() ? 0 : unsaved_ ? static_cast<int>(between_saves.count()) : -1;
       lock.unlock();
       pollfd event{outlet_.get(), POLLIN};
-      ::poll(&event, 1, -1);
+      ::poll(&event, 1, patience);
       lock.lock();
       take_reports();
-      for (auto saved_at = std::chrono::steady_clock::now(); !unread_.empty();) {
-        read_next(lock);
-        if (std::chrono::steady_clock::now() - saved_at < between_saves) continue;
+      if (!unread_.empty()) read_next(lock);
+      if (unsaved_ && Clock::now() - saved_at >= between_saves) {
         save();
-        saved_at = std::chrono::steady_clock::now();
+        saved_at = Clock::now();
       }
-      save();
       idle_.notify_all();
     }
   }
@@ -107,7 +121,15 @@ class InputWatch::Collector {
   void wake() const { [[maybe_unused]] const ssize_t count = ::write(inlet_.get(), "", 1); }
 
   void save() {
-    if (std::exchange(unsaved_, false) && !file_.empty()) (void)write_private_file(file_, note_.text());
+    if (std::exchange(unsaved_, false) && !file_.empty() && !note_.files.empty()) (void)write_private_file(file_, note_.text());
+  }
+
+  // At once, since this host may be lost, and another then finds the file changed.
+  void list_outputs() {
+    const std::string names = std::exchange(unlisted_outputs_, {});
+    if (names.empty() || file_.empty()) return;
+    const Fd list{::open(outputs_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600)};
+    if (is_own_file(outputs_)) ::dprintf(list.get(), "%s", names.c_str());
   }
 
   void take_reports() {
@@ -119,61 +141,58 @@ class InputWatch::Collector {
     for (std::size_t at = 0; at < reports.size();) {
       const std::string_view report{&reports[at]};
       at += report.size() + 1;
-      if (report.empty()) continue;
+      if (report.size() <= 1 + job::stamp_digits) continue;
       const FileUse use{report.front()};
-      const std::string path = without_dots(report.substr(1));
-      if (use == FileUse::unseen) {
-        runs_commands_ = true;
-        for (auto& [name, file] : note_.files) set_aside(file);
-      } else if (use == FileUse::linked) {
+      std::uint64_t stamp = 0;
+      std::from_chars(&report[1], &report[1 + job::stamp_digits], stamp, 16);
+      const std::string path = without_dots(report.substr(1 + job::stamp_digits));
+      if (use == FileUse::linked) {
         own_links_.insert(path);
         if (note_.files.contains(path)) set_aside(note_.files[path]);
       } else if (use == FileUse::either || use == FileUse::left_as_found) {
+        if (use == FileUse::either) note_read(path, stamp);
         note_either(path, use == FileUse::either);
       } else if (seen.insert(report).second) {
-        use == FileUse::read ? note_read(path) : note_written(path);
+        use == FileUse::read ? note_read(path, stamp) : note_written(path);
       }
     }
+    list_outputs();
   }
 
-  static std::array<std::size_t, 2> names_of(const std::string& path) {
-    std::error_code ignored;
-    const std::hash<std::string> hash;
-    return {hash(path), hash(fs::weakly_canonical(path, ignored))};
+  [[nodiscard]] std::array<std::uint64_t, 2> names_of(const std::string& path) const {
+    return launch::names_of(note_.job_id, path);
   }
 
-  void note_read(const std::string& given) {
+  void note_read(const std::string& given, std::uint64_t stamp) {
     const std::string path =
         own_links_.contains(given) ? fs::weakly_canonical(given, ignored_).string() : given;
     if (!may_be_input(path, here_) && !may_be_input(path, working_folder())) return;
-    if (!stamp_of(path)) return;
     InputFile& file = note_.files[path];
     const auto names = names_of(path);
-    if (read_[names.front()].contains(path) && stamp_of(path) != file.stamp) written_.insert(names.front());
+    if (read_[names.front()].contains(path) && stamp != file.stamp) written_.insert(names.front());
     if (was_written(names)) set_aside(file);
     for (const std::size_t name : names) read_[name].insert(path);
-    restamp(path, file);
+    restamp(path, file, stamp);
   }
 
   [[nodiscard]] bool was_written(const std::array<std::size_t, 2>& names) const {
-    return runs_commands_ || written_.contains(names.front()) || written_.contains(names.back());
+    return written_.contains(names.front()) || written_.contains(names.back());
   }
 
   void note_either(const std::string& path, bool opens) {
-    if (opens) note_read(path);
     const std::size_t name = names_of(path).back();
     const int holders = open_for_either_[name] += opens ? 1 : -1;
     for (const std::string& alias : read_[name]) {
       const bool varies = holders != 0 || was_written(names_of(alias));
       unsaved_ = std::exchange(note_.files[alias].varies, varies) != varies || unsaved_;
-      restamp(alias, note_.files[alias]);
+      restamp(alias, note_.files[alias], note_.files[alias].stamp);
     }
   }
 
   void note_written(const std::string& path) {
     if (const auto found = note_.files.find(path); found != note_.files.end()) set_aside(found->second);
     for (const std::size_t name : names_of(path)) {
-      written_.insert(name);
+      if (written_.insert(name).second) unlisted_outputs_ += fmt::format("{}\n", name);
       if (!read_.contains(name)) continue;
       for (const std::string& alias : read_.at(name)) set_aside(note_.files[alias]);
     }
@@ -181,11 +200,12 @@ class InputWatch::Collector {
 
   void set_aside(InputFile& file) { unsaved_ = !std::exchange(file.varies, true) || unsaved_; }
 
-  void restamp(const std::string& path, InputFile& file) {
-    const std::uint64_t stamp = stamp_of(path).value_or(file.stamp);
+  void restamp(const std::string& path, InputFile& file, std::uint64_t stamp) {
     if (file.varies || (stamp == file.stamp && file.digest != 0)) return;
     file = {stamp};
-    unread_.emplace(fs::file_size(path, ignored_), path);
+    const std::uintmax_t size = fs::file_size(path, ignored_);
+    if (reads_all_ || size <= most_bytes_for_all_hosts || backing_of(path).kind != Backing::Kind::network)
+      unread_.emplace(size, path);
     unsaved_ = true;
   }
 
@@ -207,6 +227,7 @@ class InputWatch::Collector {
   }
 
   fs::path file_;
+  const fs::path outputs_;
   const Fd outlet_;
   const Fd inlet_;
   std::error_code ignored_;
@@ -220,34 +241,57 @@ class InputWatch::Collector {
   std::unordered_set<std::size_t> written_;
   std::set<std::string> own_links_;
   std::set<std::pair<std::uintmax_t, std::string>> unread_;  ///< The smallest first.
-  bool runs_commands_ = false;
+  std::string unlisted_outputs_;
+  bool reads_all_ = false;
   bool unsaved_ = false;
   bool ended_ = false;
 };
 
 InputWatch::~InputWatch() {
-  if (collector_) collector_->end();
+  if (collector_) collector_->end(true);
 }
 
-std::string InputWatch::changed_file(std::uint64_t job_id, std::span<const std::string> may_change) {
+std::string InputWatch::changed_file(const job::JobRecord& record, bool speaks_for_absent,
+                                     std::span<const std::string> may_change) {
   if (collector_) collector_->catch_up();
-  const InputNote note = InputNote::from(note_);
-  return note.job_id == job_id ? note.changed_file(may_change) : "";
+  notes_.stem = earlier_note_.parent_path() / fmt::format(".fdsm-inputs-{:016x}", record.job_id);
+  const bool is_first = speaks_for_absent && !is_own_file(notes_.note_of(host_));
+  compared_ = InputNote::from(is_first ? earlier_note_ : notes_.note_of(host_), record.job_id);
+  speaks_for_absent_ = speaks_for_absent;
+  absent_ = speaks_for_absent ? notes_.hosts() : std::vector<std::size_t>{};
+  std::erase_if(absent_, [&](std::size_t host) {
+    return host == host_ || host >= job::most_nodes || record.launchers[host];
+  });
+  for (const std::size_t host : absent_) {
+    for (const auto& [path, theirs] : InputNote::from(notes_.note_of(host), record.job_id).files)
+      compared_.files.emplace(path, theirs).first->second.varies |= theirs.varies;
+  }
+  return launch::changed_file(compared_, notes_, may_change);
 }
 
-std::vector<std::string> InputWatch::follow(std::uint64_t job_id) {
+void InputWatch::remove_notes() {
+  if (!collector_) return;
+  std::exchange(collector_, nullptr)->end(false);
+  for (const std::size_t host : speaks_for_absent_ ? notes_.hosts() : std::vector{host_}) {
+    ::unlink(notes_.note_of(host).c_str());
+    ::unlink(notes_.outputs_of(host).c_str());
+  }
+}
+
+std::vector<std::string> InputWatch::follow() {
   if (!collector_) {
     std::array<int, 2> ends{};
-    if (note_.empty() || ::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return {};
+    if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return {};
     ::fcntl(ends[0], F_SETPIPE_SZ, room_for_reports);
     ::fchmod(ends[0], job::opened_files_mode);
-    collector_ = std::make_shared<Collector>(note_, Fd{ends[0]}, Fd{ends[1]});
+    collector_ = std::make_shared<Collector>(notes_.note_of(host_), notes_.outputs_of(host_), Fd{ends[0]},
+                                             Fd{ends[1]});
     std::thread{&Collector::run, collector_}.detach();
   }
-  collector_->catch_up();
-  InputNote note = InputNote::from(note_);
-  if (note.job_id != job_id) note = {job_id};
-  collector_->begin(std::move(note));
+  collector_->begin(std::move(compared_), speaks_for_absent_);
+  if (speaks_for_absent_) ::unlink(earlier_note_.c_str());
+  // They would still have the files as they were before a --continue.
+  for (const std::size_t host : absent_) ::unlink(notes_.note_of(host).c_str());
   return {fmt::format("{}=/proc/{}/fd/{}", job::opened_files_variable, ::getpid(), collector_->inlet())};
 }
 

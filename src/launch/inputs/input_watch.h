@@ -1,32 +1,42 @@
-// Keeps a job's InputNote, from what the ranks on rank zero's host report. See job/opened_files.h.
+// Keeps this host's InputNote, from what its ranks report. See job/opened_files.h.
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "launch/inputs/input_note.h"
+#include "record/record.h"
 
 namespace fdsm::launch {
 
 class InputWatch {
  public:
-  /// With an empty path it does nothing.
-  explicit InputWatch(std::filesystem::path note) : note_(std::move(note)) {}
+  /// Notes lie beside the one that earlier versions have kept for all hosts. They go by the job's id, since each host may have another --dir.
+  InputWatch(std::filesystem::path earlier_note, NodeId host) : earlier_note_(std::move(earlier_note)), host_(raw(host)) {}
   /// Waits briefly for files that are still being read.
   ~InputWatch();
   InputWatch(const InputWatch&) = delete;
   InputWatch& operator=(const InputWatch&) = delete;
 
-  /// See InputNote::changed_file.
-  [[nodiscard]] std::string changed_file(std::uint64_t job_id, std::span<const std::string> may_change);
-  /// Before ranks start. The files that the job has read count as they are now. Returns what to add to the
-  /// ranks' environment.
-  [[nodiscard]] std::vector<std::string> follow(std::uint64_t job_id);
+  /// Before each attempt. With `speaks_for_absent`, this host takes over the notes of hosts that are not in
+  /// the run. Returns a file that has changed, or nothing.
+  [[nodiscard]] std::string changed_file(const job::JobRecord& record, bool speaks_for_absent,
+                                         std::span<const std::string> may_change);
+  /// After that, and before ranks start. The files that the job has read count as they are now. Returns what
+  /// to add to the ranks' environment.
+  [[nodiscard]] std::vector<std::string> follow();
+  [[nodiscard]] bool has_followed() const { return collector_ != nullptr; }
+  /// The job has finished.
+  void remove_notes();
 
  private:
   class Collector;
 
-  std::filesystem::path note_;
+  const std::filesystem::path earlier_note_;
+  const std::size_t host_;
+  InputNotes notes_;
+  InputNote compared_;
+  bool speaks_for_absent_ = false;
+  std::vector<std::size_t> absent_;
   std::shared_ptr<Collector> collector_;
 };
 

@@ -1,0 +1,129 @@
+"""A job does not go on with other input files, and goes on with those that it changes itself."""
+
+import contextlib
+import shutil
+import sys
+import unittest
+from pathlib import Path
+
+from jobs import AS_UNIT, HostsTest, steps
+from user import FDSM, Background, attempt
+
+# The text of its first argument runs before the first step of each attempt, and that of the second in each step.
+# Rank 0 is killed once, after step 3.
+MODEL = """
+import fdsm, os, subprocess, sys
+from pathlib import Path
+block = fdsm.attach()
+rank, first = block.rank, not Path("killed").exists()
+step = block.restore()
+exec(sys.argv[1])
+for step in range(step + 1, 6):
+    exec(sys.argv[2])
+    block.checkpoint(step)
+    if step == 3 and first:
+        if rank == 0:
+            Path("killed").touch(), os.system(os.environ.get("MEANWHILE", ""))
+            exec(os.environ.get("END", "os.kill(os.getpid(), 9)"))
+        block.barrier()
+print("total", step)
+"""
+READ = "open('file').read()"
+
+
+class InputTest(HostsTest):
+    def setUp(self):
+        super().setUp()
+        self.enterContext(contextlib.chdir(self.folder))
+        Path("model.py").write_text(MODEL)
+        Path("file").write_text("1")
+
+    def assert_finishes(self, result, ranks=1):
+        status, output = result
+        self.assertEqual((status, steps("total", output)), (0, [5] * ranks), output)
+
+    def assert_refused(self, result):
+        status, output = result
+        self.assertEqual((status, steps("total", output), "file has changed" in output), (1, [], True), output)
+
+
+class OnOneHost(InputTest):
+    def job(self, at_start, in_step="", meanwhile="", options=(), wrapper="", before=()):
+        program = "sh", "-c", wrapper + 'exec "$@"', "sh", sys.executable, "model.py", at_start, in_step
+        return attempt(*before, "env", f"MEANWHILE={meanwhile}", *self.command(1, *options), *program)
+
+    def test_a_restart_is_refused_and_goes_on_once_the_file_is_back(self):
+        self.assert_refused(self.job(READ, meanwhile="echo 2 >file"))
+        self.assert_refused(self.job(READ, before=AS_UNIT))
+        self.assert_finishes(self.job(READ, options=["--continue"]))
+        self.assertEqual(list(self.folder.rglob(".fdsm-inputs*")), [])
+
+    def test_so_is_one_after_a_change_that_came_before_the_launcher_had_looked(self):
+        change = "os.kill(os.getppid(), 19); {}; first and os.system('echo 2 >file'); os.kill(os.getppid(), 18)"
+        self.assert_refused(self.job(change.format(READ)))
+
+    def test_so_is_a_unit_that_goes_on_from_an_archive(self):
+        def unit(*variables):
+            job = *self.command(1, "--archive", "copies"), sys.executable, "model.py", READ, ""
+            return attempt(*AS_UNIT, "env", *variables, *job)
+
+        self.assertEqual(unit("END=sys.exit(3)")[0], 3)
+        for path in self.dir.iterdir():
+            if not path.name.startswith(".fdsm-inputs"):
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+        Path("file").write_text("2")
+        self.assert_refused(unit())
+
+    def test_a_job_may_read_its_own_output_again(self):
+        for write in (
+            "open('file', 'a').write('x')",
+            "Path('draft').write_text(str(step)), os.rename('draft', 'file')",
+            "block.keep_file('log'), Path('draft').write_text(str(step)), os.rename('draft', 'file')",
+            "subprocess.run('echo x >>file', shell=True), open('file').read()",
+        ):
+            with self.subTest(write):
+                Path("killed").unlink(missing_ok=True)
+                self.assert_finishes(self.job(READ, write, options=["--fresh"]))
+
+    def test_a_steering_file_that_it_polls_may_change(self):
+        steer = f"step == 2 and os.system('echo 2 >file'); {READ}"
+        self.assert_finishes(self.job("", steer, meanwhile="echo 33 >file"))
+
+    def test_one_that_it_has_not_read_again_needs_the_option(self):
+        self.assert_finishes(self.job(READ, meanwhile="echo 2 >file", options=["--may-change", "fil?"]))
+
+    def test_a_wrapper_may_write_the_file_at_each_start(self):
+        self.assert_finishes(self.job(READ, wrapper="echo $$ >file; export TAG=$$; "))
+
+
+class OnHosts(InputTest):
+    def launchers(self, hosts, at_start, in_step, *options, **variables):
+        def command(host):
+            job = FDSM, "run", "-n", 3, *self.where(host), "--wait-for-hosts", "3s", *options, "--"
+            words = (f"{name}={value}" for name, value in variables.items())
+            return *AS_UNIT, "env", *words, *job, sys.executable, "model.py", at_start, in_step
+
+        results = [job.finish() for job in [self.enterContext(Background(*command(one))) for one in hosts]]
+        return max(status for status, _ in results), "".join(output for _, output in results)
+
+    def setUp(self):
+        super().setUp()
+        self.list_hosts(5)
+
+    def test_a_file_that_only_another_hosts_rank_reads_is_compared(self):
+        self.assert_refused(self.launchers(range(5), f"rank == 2 and {READ}", "", MEANWHILE="echo 2 >file"))
+
+    def test_also_when_that_host_is_gone(self):
+        read = f"rank == 2 and {READ}"
+        self.assertEqual(self.launchers(range(5), read, "", END="sys.exit(3)")[0], 3)
+        self.bring_up(5)
+        Path("file").write_text("2")
+        self.assert_refused(self.launchers([0, 1, 3, 4], read, ""))
+
+    def test_an_output_that_one_host_reads_and_another_writes_is_no_input(self):
+        write = "block.barrier(); rank == 2 and open('file', 'a').write('x')"
+        self.assert_finishes(self.launchers(range(5), f"rank == 0 and {READ}", write), 3)
+
+
+if __name__ == "__main__":
+    unittest.main()
