@@ -8,6 +8,7 @@
 #include "cluster/succession.h"
 #include "cluster/this_host.h"
 #include "job/record.h"
+#include "cluster/whereabouts.h"
 #include "launch/processes/nodes.h"
 #include "launch/story.h"
 
@@ -64,6 +65,7 @@ Result<int> up(const Options& options) {
   }
   const auto nodes = choose(options, site->config, site->nodes);
   FDSM_TRY(nodes);
+  if (launch::working_hosts(site->config).size() > 1) launch::note_bringing_up(*site);
   const bool waits = options.chosen.empty() && !options.no_wait;
   if (!waits) launch::Succession{site->notes, site->config}.release_origins();
   FDSM_TRY(launch::start_nodes(*site, *nodes, options.site.patience));

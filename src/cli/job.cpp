@@ -8,6 +8,7 @@
 #include "job/presence.h"
 #include "launch/reports/job_note.h"
 #include "record/placement.h"
+#include "transport/observer.h"
 
 namespace fdsm::cli {
 namespace {
@@ -25,6 +26,8 @@ class JobView {
   }
 
   [[nodiscard]] bool has_job() const { return note_.record.run != 0; }
+  /// Nodes of another version tell nothing, and their job may well be running.
+  [[nodiscard]] Result<> check_version() const;
   [[nodiscard]] nlohmann::ordered_json json() const;
 
  private:
@@ -52,6 +55,20 @@ class JobView {
   std::vector<NodeId> placement_;
   std::vector<RankProgress> ranks_;  ///< The slowest first. With no pid if nothing is known.
 };
+
+Result<> JobView::check_version() const {
+  if (!answers_.empty()) return {};
+  const auto replies = load_key(site_.folder.key()).and_then([&](const ClusterKey& key) {
+    return observe(site_.config, key, {}, job_view_patience);
+  });
+  for (std::size_t node = 0; replies && node < replies->size(); ++node) {
+    if (const auto& reply = (*replies)[node]; !reply && reply.error().code == EPROTONOSUPPORT) {
+      return fail(fmt::format("cannot tell how the job is. Ask with the fdsm that {} runs: {}",
+                              site_.config.name(static_cast<NodeId>(node)), reply.error().message));
+    }
+  }
+  return {};
+}
 
 bool JobView::has_attached_rank() const {
   return std::ranges::any_of(answers_, [](const auto& answer) {
@@ -247,6 +264,7 @@ Result<int> show_job(const std::string& dir, bool json) {
   const auto config = load_cluster(folder);
   FDSM_TRY(config);
   const JobView view{{folder, *config}};
+  FDSM_TRY(view.check_version());
   if (!view.has_job()) return fail("no job is running in " + dir + ", and none has left a note there");
   json ? print_json(view.json()) : print_job_view(view.json());
   return 0;

@@ -107,7 +107,11 @@ fs::path part_note(const Site& site) {
   return site.folder.root / fmt::format("launcher-{}.job", raw(site.host()));
 }
 
+fs::path brought_up_note(const Site& site) { return site.folder.root / ".fdsm-brought-up"; }
+
 }  // namespace
+
+void note_bringing_up(const Site& site) { write_note(brought_up_note(site), std::to_string(site.config.id)); }
 
 void note_taking_part(const Site& site, bool so) {
   so ? write_note(part_note(site), "") : remove_note(part_note(site));
@@ -259,7 +263,7 @@ std::string Whereabouts::missing_work(const Site& site) const {
 }
 
 bool Whereabouts::may_have_moved(const Site& site) const {
-  return (slurm_ ? order_.continues : listed_ && order_.uses_block) && order_.batch_job.requeues == 0 &&
+  return (slurm_ ? order_.continues : listed_ && (order_.uses_block || order_.is_unit)) && order_.batch_job.requeues == 0 &&
          !place_.empty() && working_hosts(site.config).size() > 1;
 }
 
@@ -271,6 +275,12 @@ std::shared_ptr<void> Whereabouts::announce(const Site& site) const {
 
 std::string Whereabouts::doubt_when_gathered(const Site& site) const {
   if (!may_have_moved(site) || !may_be_unread(site) || has_note(announcement(site))) return "";
+  // A unit gives one command for the job's beginning and for its going on.
+  if (order_.is_unit && !slurm_) {
+    if (read_note(brought_up_note(site)) == std::to_string(site.config.id)) return "";
+    return "these hosts have no job to continue, and share no folder that would tell of one on others. To "
+           "continue one, start the unit on its hosts. To begin here, first give `fdsm cluster up` and `down` on every host";
+  }
   return "these hosts have no job to continue, and share no folder that would tell of one on others. To "
          "continue one, ask for those hosts, or carry its checkpoint over. To begin here, leave out "
          "--continue";

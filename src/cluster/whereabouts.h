@@ -88,4 +88,7 @@ class Whereabouts {
 void note_taking_part(const Site& site, bool so);
 [[nodiscard]] bool has_taken_part(const Site& site);
 
+/// The user has given `fdsm cluster up` on these hosts, and so means a job to begin on them.
+void note_bringing_up(const Site& site);
+
 }  // namespace fdsm::launch

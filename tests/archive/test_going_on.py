@@ -770,7 +770,9 @@ class Inputs(GoingOnTest):
 
 
 class Open(OnHosts):
-    def test_blank_hosts_that_share_nothing_with_the_last_do_not_start_over(self):
+    def setUp(self):
+        super().setUp()
+
         def with_own_key(host, shared=self.where):
             (own := self.folder / f"home-{host}").mkdir(exist_ok=True)
             (own / "key").write_text("5a" * 32)
@@ -780,6 +782,20 @@ class Open(OnHosts):
             return words
 
         self.where = with_own_key
+
+    def test_a_unit_begins_a_job_on_hosts_that_share_nothing_only_once_they_have_been_brought_up(self):
+        self.inside = "sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "sh"
+        for _ in "its first start", "a reboot":
+            output = self.output_on([0, 1], 1, slots=3, archive=False)
+            self.assertEqual((steps("begins", output), "fdsm cluster up" in output), ([], True), output)
+        for host in 0, 1:
+            run(FDSM, "cluster", "up", "--no-wait", *self.where(host))
+        for host in 0, 1:
+            run(FDSM, "cluster", "down", "--dir", self.dir_of(host))
+        for step in 1, 2:
+            self.assertEqual(steps("begins", self.output_on([0, 1], step, slots=3, archive=False)), [step - 1])
+
+    def test_blank_hosts_that_share_nothing_with_the_last_do_not_start_over(self):
         self.assertIn("total 1", self.output_on([0, 1], 1, slots=3, archive=False))
         output = self.output_on([2, 3], 2, "--continue", slots=3, archive=False)
         self.assertEqual((steps("begins", output), "leave out --continue" in output), ([], True), output)

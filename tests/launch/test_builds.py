@@ -141,6 +141,27 @@ class OnOneHost(BuildTest):
         self.assert_sums([10, 10], self.job("--continue", variables=["GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX512F"]))
 
 
+class Addresses(BuildTest):
+    @unittest.skipUnless(attempt("setarch", "-R", "true")[0] == 0, "this container keeps addresses random")
+    def test_a_rank_calls_a_virtual_function_of_an_object_that_another_has_made(self):
+        Path("cells.cpp").write_text("""
+            #include <cstdio>
+            #include <fdsm.hpp>
+            #include <new>
+            struct Cell { virtual int corners() const = 0; };
+            struct Triangle : Cell { int corners() const override { return 3; } };
+            int main() {
+              fdsm::Block block;
+              auto room = block.array<unsigned char>("room", 4096);
+              if (block.rank() == 0) new (room.data()) Triangle;
+              block.barrier();
+              std::printf("sum %d\\n", std::launder(reinterpret_cast<Cell*>(room.data()))->corners());
+            }""")
+        links = f"-I{SOURCE}/include", f"-L{BUILD}/lib", "-lfdsm"
+        run("c++", "-std=c++20", "-fPIE", "-pie", "cells.cpp", *links, "-o", "program")
+        self.assert_sums([3, 3], self.job())
+
+
 class OnHosts(BuildTest):
     def on_hosts(self, ranks, odd, variable, *options):
         """Five hosts, of which the odd ones have that variable. Returns a status and an output for each."""

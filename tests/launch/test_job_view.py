@@ -5,9 +5,12 @@ import json
 import os
 import shutil
 import signal
+import socketserver
 import sys
 import threading
+import threading
 import time
+import tomllib
 import unittest
 
 from jobs import HostsTest, eventually, node_pid, rank_pid, steps
@@ -123,6 +126,34 @@ class View(Watched):
             shutil.copytree(self.dir, login, ignore=shutil.ignore_patterns("node-*"))
             os.utime(login / "launcher-0.job", (0, time.time() - 120))
             self.assertEqual(self.view(login)["state"], "interrupted")
+
+    def test_a_job_whose_nodes_are_of_another_version_is_not_called_interrupted(self):
+        job = self.start()
+        self.await_steps()
+        login = self.folder / "as a login node sees it"
+        shutil.copytree(self.dir, login, ignore=shutil.ignore_patterns("node-*", "*.job.*", "*.pid*"))
+        job.process.terminate()
+        job.finish()
+        self.assertEqual(self.view(login)["state"], "interrupted")
+        node = tomllib.loads((login / "cluster.toml").read_text())["host"][0]
+
+        class SeventhVersion(socketserver.BaseRequestHandler):
+            def handle(self):
+                self.request.sendall(b"fdsm\7".ljust(48, b"\0"))
+                with contextlib.suppress(OSError):
+                    while self.request.recv(4096):
+                        pass
+
+        class Node(socketserver.ThreadingTCPServer):
+            allow_reuse_address = True
+
+        with Node((node["address"], node["port"]), SeventhVersion) as server:
+            threading.Thread(target=server.serve_forever).start()
+            try:
+                output = self.assert_fails(1, "protocol version 7", FDSM, "job", "--dir", login)
+            finally:
+                server.shutdown()
+        self.assertNotIn("interrupted", output)
 
     def test_every_host_knows_that_all_were_told_to_stop(self):
         self.list_hosts(5)
