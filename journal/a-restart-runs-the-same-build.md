@@ -1,5 +1,7 @@
 # A restart runs the same build
 
+Status: current.
+
 ## The problem
 
 Two runs ended with status 0 and the wrong bits. A shared library was rebuilt while the job ran and a rank restarted: a sum of 10 became 505.

@@ -7,8 +7,8 @@
 #include "cluster/host_changes.h"
 #include "cluster/succession.h"
 #include "cluster/this_host.h"
-#include "job/record.h"
 #include "cluster/whereabouts.h"
+#include "job/record.h"
 #include "launch/processes/nodes.h"
 #include "launch/story.h"
 

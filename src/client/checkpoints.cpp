@@ -11,8 +11,8 @@
 #include "client/output/lone_checkpoint.h"
 #include "client/output/shut_sections.h"
 #include "client/output/writer_guard.h"
-#include "client/rehearsal.h"
 #include "client/own_build.h"
+#include "client/rehearsal.h"
 #include "job/participant.h"
 #include "job/refused_inputs.h"
 

@@ -263,8 +263,8 @@ std::string Whereabouts::missing_work(const Site& site) const {
 }
 
 bool Whereabouts::may_have_moved(const Site& site) const {
-  return (slurm_ ? order_.continues : listed_ && (order_.uses_block || order_.is_unit)) && order_.batch_job.requeues == 0 &&
-         !place_.empty() && working_hosts(site.config).size() > 1;
+  return (slurm_ ? order_.continues : listed_ && (order_.uses_block || order_.is_unit)) &&
+         order_.batch_job.requeues == 0 && !place_.empty() && working_hosts(site.config).size() > 1;
 }
 
 std::shared_ptr<void> Whereabouts::announce(const Site& site) const {
@@ -279,7 +279,8 @@ std::string Whereabouts::doubt_when_gathered(const Site& site) const {
   if (order_.is_unit && !slurm_) {
     if (read_note(brought_up_note(site)) == std::to_string(site.config.id)) return "";
     return "these hosts have no job to continue, and share no folder that would tell of one on others. To "
-           "continue one, start the unit on its hosts. To begin here, first give `fdsm cluster up` and `down` on every host";
+           "continue one, start the unit on its hosts. To begin here, first give `fdsm cluster up` and "
+           "`down` on every host";
   }
   return "these hosts have no job to continue, and share no folder that would tell of one on others. To "
          "continue one, ask for those hosts, or carry its checkpoint over. To begin here, leave out "

@@ -793,7 +793,8 @@ class Open(OnHosts):
         for host in 0, 1:
             run(FDSM, "cluster", "down", "--dir", self.dir_of(host))
         for step in 1, 2:
-            self.assertEqual(steps("begins", self.output_on([0, 1], step, slots=3, archive=False)), [step - 1])
+            output = self.output_on([0, 1], step, slots=3, archive=False)
+            self.assertEqual(steps("begins", output), [step - 1], output)
 
     def test_blank_hosts_that_share_nothing_with_the_last_do_not_start_over(self):
         self.assertIn("total 1", self.output_on([0, 1], 1, slots=3, archive=False))

@@ -26,12 +26,13 @@ int main(void) {
   int status;
   if (getenv("FORKS") && fork()) return wait(&status), WIFEXITED(status) ? WEXITSTATUS(status) : 137;
   if (fdsm_attach(NULL, &dsm) || fdsm_map(dsm, (void**)&sums) || fdsm_restore(dsm, &step)) return 2;
-  long (*next)(void) = getenv("MODULE") ? (long (*)(void))dlsym(dlopen(getenv("MODULE"), RTLD_NOW), "add") : add;
+  long (*next)(void) = add;
+  if (getenv("MODULE")) next = (long (*)(void))dlsym(dlopen(getenv("MODULE"), RTLD_NOW), "add");
   long* sum = sums + 512 * fdsm_rank(dsm);
   while (step < 10) {
     *sum += next();
     if (fdsm_checkpoint(dsm, ++step)) return 2;
-    if (step == 5 && fdsm_rank(dsm) == 0 && rename("event", "happened") == 0 && system(". ./happened")) return 3;
+    if (step == 5 && fdsm_rank(dsm) == 0 && !rename("event", "happened") && system(". ./happened")) return 3;
   }
   printf("sum %ld\n", *sum);
 }
@@ -49,8 +50,8 @@ class BuildTest(HostsTest):
         self.build("lib/libadd.so", 1)
         self.build("other/libadd.so", 100)
         Path("program.c").write_text(PROGRAM)
-        links = f"-L{BUILD}/lib", "-lfdsm", "-Llib", "-ladd", "-ldl"
-        run("cc", f"-I{SOURCE}/include", "program.c", *links, "-o", "program")
+        self.flags = f"-I{SOURCE}/include", f"-L{BUILD}/lib", "-lfdsm", "-Llib", "-ladd", "-ldl"
+        run("cc", "program.c", *self.flags, "-o", "program")
         os.environ["LD_LIBRARY_PATH"] = f"{self.folder}/lib:{BUILD}/lib"
         self.addCleanup(os.environ.pop, "LD_LIBRARY_PATH")
         self.elsewhere = f"LD_LIBRARY_PATH={self.folder}/other:{BUILD}/lib"
@@ -99,10 +100,11 @@ class OnOneHost(BuildTest):
 
     def test_a_rank_that_was_forked_is_compared_too(self):
         self.assert_sums([10, 10], self.job(event=KILL, variables=["FORKS=1"]))
-        self.assert_refused("libadd.so", self.job("--fresh", event=f"mv other/* lib; {KILL}", variables=["FORKS=1"]))
+        result = self.job("--fresh", event=f"mv other/* lib; {KILL}", variables=["FORKS=1"])
+        self.assert_refused("libadd.so", result)
 
     def test_a_program_that_only_its_wrapper_names_counts(self):
-        run("cc", "-O1", f"-I{SOURCE}/include", "program.c", f"-L{BUILD}/lib", "-lfdsm", "-Llib", "-ladd", "-o", "new")
+        run("cc", "-O1", "program.c", *self.flags, "-o", "new")
         result = self.job(event=f"mv new program; {KILL}", program=("sh", "-c", "exec ./program"))
         self.assert_refused("another build of program", result)
 
@@ -115,7 +117,7 @@ class OnOneHost(BuildTest):
     def test_libfdsm_may_be_upgraded(self):
         library = (BUILD / "lib/libfdsm.so.0").read_bytes()
         at = library.index(b"\x03\0\0\0GNU\0") + 8
-        Path("upgrade").write_bytes(library[:at] + bytes([library[at] ^ 1]) + library[at + 1 :])
+        Path("upgrade").write_bytes(library[:at] + bytes([library[at] ^ 1]) + library[at + 1:])
         self.assert_sums([10, 10], self.job(event=f"mv upgrade lib/libfdsm.so.0; {KILL}"))
 
     def test_a_copy_in_an_archive_knows_the_libraries(self):
@@ -138,7 +140,8 @@ class OnOneHost(BuildTest):
     def test_only_the_features_by_which_libm_chooses_count(self):
         self.assertEqual(self.job(event="exit 1")[0], 3)
         self.assert_refused("another kind of processor", self.job("--continue", variables=[WITHOUT_FMA]))
-        self.assert_sums([10, 10], self.job("--continue", variables=["GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX512F"]))
+        without_avx512 = "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX512F"
+        self.assert_sums([10, 10], self.job("--continue", variables=[without_avx512]))
 
 
 class Addresses(BuildTest):
@@ -157,19 +160,18 @@ class Addresses(BuildTest):
               block.barrier();
               std::printf("sum %d\\n", std::launder(reinterpret_cast<Cell*>(room.data()))->corners());
             }""")
-        links = f"-I{SOURCE}/include", f"-L{BUILD}/lib", "-lfdsm"
-        run("c++", "-std=c++20", "-fPIE", "-pie", "cells.cpp", *links, "-o", "program")
+        run("c++", "-std=c++20", "-fPIE", "-pie", "cells.cpp", *self.flags, "-o", "program")
         self.assert_sums([3, 3], self.job())
 
 
 class OnHosts(BuildTest):
     def on_hosts(self, ranks, odd, variable, *options):
         """Five hosts, of which the odd ones have that variable. Returns a status and an output for each."""
-        jobs = [
-            Background("env", *[variable] * (host in odd), FDSM, "run", "-n", ranks, *self.where(host), *options, "--", "./program")
-            for host in range(5)
-        ]
-        return [job.finish() for job in list(map(self.enterContext, jobs))]
+        jobs = []
+        for host in range(5):
+            job = FDSM, "run", "-n", ranks, *self.where(host), *options, "--", "./program"
+            jobs.append(self.enterContext(Background("env", *[variable] * (host in odd), *job)))
+        return [job.finish() for job in jobs]
 
     def setUp(self):
         super().setUp()
@@ -177,7 +179,7 @@ class OnHosts(BuildTest):
 
     def assert_done_without(self, odd, ranks, results):
         self.assertEqual([status for status, _ in results], [0] * 5, results)
-        self.assertEqual([step for _, output in results for step in steps("sum", output)], [10] * ranks, results)
+        self.assertEqual(steps("sum", "".join(output for _, output in results)), [10] * ranks, results)
         self.assertEqual([steps("sum", results[host][1]) for host in odd], [[]] * len(odd), results)
 
     def stop_half_way(self, ranks):

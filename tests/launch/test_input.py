@@ -73,7 +73,8 @@ class Streams(HostsTest):
         self.assertNotIn("for the next job", job.output)
 
     def restart_with_a_changed_file(self, script: str) -> Background:
-        command = *self.command(1, "--fresh", "--may-change", "in"), "sh", "-c", script, STEPPER, self.stop_file
+        options = "--fresh", "--may-change", "in"
+        command = *self.command(1, *options), "sh", "-c", script, STEPPER, self.stop_file
         job = self.fed("seq 1 >in; exec @ <in", *command)
         job.await_line("passed")
         (self.folder / "in").write_text("1\n2\n")
@@ -121,7 +122,8 @@ class Streams(HostsTest):
 
     def test_a_rank_that_enlarges_its_pipe_gets_each_byte_once(self) -> None:
         code = "import fcntl, os, time; fcntl.fcntl(0, fcntl.F_SETPIPE_SZ, 1 << 20); time.sleep(0.5)\n"
-        program = "sh", "-c", ATTACH + 'exec "$@"', "sh", sys.executable, "-c", code + "os.execlp('cksum', 'cksum')"
+        wrapper = "sh", "-c", ATTACH + 'exec "$@"', "sh"
+        program = *wrapper, sys.executable, "-c", code + "os.execlp('cksum', 'cksum')"
         job = self.fed("seq 50000 | @", *self.command(1, "-q"), *program)
         self.assertEqual(job.finish(), (0, run("sh", "-c", "seq 50000 | cksum")))
 

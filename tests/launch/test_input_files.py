@@ -9,7 +9,7 @@ from pathlib import Path
 from jobs import AS_UNIT, HostsTest, steps
 from user import FDSM, Background, attempt
 
-# The text of its first argument runs before the first step of each attempt, and that of the second in each step.
+# Its first argument runs before the first step of each attempt, and its second in each step.
 # Rank 0 is killed once, after step 3.
 MODEL = """
 import fdsm, os, subprocess, sys
@@ -44,7 +44,8 @@ class InputTest(HostsTest):
 
     def assert_refused(self, result):
         status, output = result
-        self.assertEqual((status, steps("total", output), "file has changed" in output), (1, [], True), output)
+        self.assertEqual((status, steps("total", output)), (1, []), output)
+        self.assertIn("file has changed", output)
 
 
 class OnOneHost(InputTest):
@@ -59,7 +60,7 @@ class OnOneHost(InputTest):
         self.assertEqual(list(self.folder.rglob(".fdsm-inputs*")), [])
 
     def test_so_is_one_after_a_change_that_came_before_the_launcher_had_looked(self):
-        change = "os.kill(os.getppid(), 19); {}; first and os.system('echo 2 >file'); os.kill(os.getppid(), 18)"
+        change = "os.kill(os.getppid(), 19); {}; os.system('echo 2 >file'); os.kill(os.getppid(), 18)"
         self.assert_refused(self.job(change.format(READ)))
 
     def test_so_is_a_unit_that_goes_on_from_an_archive(self):

@@ -8,7 +8,6 @@ import signal
 import socketserver
 import sys
 import threading
-import threading
 import time
 import tomllib
 import unittest

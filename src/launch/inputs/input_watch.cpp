@@ -121,14 +121,16 @@ class InputWatch::Collector {
   void wake() const { [[maybe_unused]] const ssize_t count = ::write(inlet_.get(), "", 1); }
 
   void save() {
-    if (std::exchange(unsaved_, false) && !file_.empty() && !note_.files.empty()) (void)write_private_file(file_, note_.text());
+    if (std::exchange(unsaved_, false) && !file_.empty() && !note_.files.empty())
+      (void)write_private_file(file_, note_.text());
   }
 
   // At once, since this host may be lost, and another then finds the file changed.
   void list_outputs() {
     const std::string names = std::exchange(unlisted_outputs_, {});
     if (names.empty() || file_.empty()) return;
-    const Fd list{::open(outputs_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600)};
+    const Fd list{
+        ::open(outputs_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600)};
     if (is_own_file(outputs_)) ::dprintf(list.get(), "%s", names.c_str());
   }
 

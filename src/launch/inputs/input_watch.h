@@ -10,8 +10,10 @@ namespace fdsm::launch {
 
 class InputWatch {
  public:
-  /// Notes lie beside the one that earlier versions have kept for all hosts. They go by the job's id, since each host may have another --dir.
-  InputWatch(std::filesystem::path earlier_note, NodeId host) : earlier_note_(std::move(earlier_note)), host_(raw(host)) {}
+  /// Notes lie beside the one that earlier versions have kept for all hosts. They go by the job's id, since
+  /// each host may have another --dir.
+  InputWatch(std::filesystem::path earlier_note, NodeId host)
+      : earlier_note_(std::move(earlier_note)), host_(raw(host)) {}
   /// Waits briefly for files that are still being read.
   ~InputWatch();
   InputWatch(const InputWatch&) = delete;

@@ -81,7 +81,8 @@ int become(void* data) {
   // A pipe that a daemon inherited would keep its reader waiting for ever.
   if (birth.command.detached) ::close_range(STDERR_FILENO + 1, ~0U, 0);
   ::setrlimit(RLIMIT_NOFILE, &birth.files);
-  // An object in the block may point to code, as one with a virtual function does. A container may refuse this.
+  // An object in the block may point to code, as one with a virtual function does. A container may refuse
+  // this.
   constexpr unsigned long only_ask = 0xffff'ffff;
   if (birth.command.rank) ::personality(static_cast<unsigned>(::personality(only_ask)) | ADDR_NO_RANDOMIZE);
   if (const auto& cores = birth.command.cores) ::sched_setaffinity(0, sizeof *cores, &*cores);
