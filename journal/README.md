@@ -90,6 +90,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Resetting shards that everyone uses](crowd-resets.md) | current |
 | [Shortening the wait after a failure](recovery-time.md) | current |
 | [A node's memory](memory.md) | current |
+| [Keepers stay apart in the host list](spread-in-the-list.md) | current |
 
 ## Jobs
 
@@ -111,6 +112,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [A clean stop](clean-stop.md) | current |
 | [Stragglers, drains and a view of the job](stragglers.md) | current |
 | [An archive of checkpoints](archive.md) | current |
+| [A restart runs the same build](a-restart-runs-the-same-build.md) | current |
 
 ## The library
 
@@ -126,6 +128,13 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Fortran calls that store take `class(*)`, and refuse components](fortran-arguments-are-never-copied.md) | current |
 | [Variables and files outside the block](private-state.md) | current |
 | [Programs that the library cannot tell apart](programs-that-look-alike.md) | current |
+| [MPI receives through a copy, and no GPU registers the block](closing-pins.md) | current |
+| [An exec confirms its family's stores, or ends the process](exec-confirms.md) | current |
+| [Flushing streams that the program has not named](flushing-unnamed-streams.md) | current |
+| [No seccomp filter guards the block's mapping](no-seccomp-filter.md) | current |
+| [One value for each name](one-value-for-each-name.md) | current |
+| [Output files when a host is lost, or hosts share one](output-of-lost-hosts.md) | current |
+| [Rehearsals](rehearsal.md) | current |
 
 ## Arrays and dumps
 
@@ -145,3 +154,4 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [What the code assumes of its surroundings](assumptions.md) | current |
 | [A quick loop](quick-loop.md) | current |
 | [Auditing lending](auditing-lending.md) | current |
+| [Stories that passed by their seed](lucky-stories.md) | current |
