@@ -1,6 +1,6 @@
 # Stories that passed by their seed
 
-Status: current; two stories and two planted bugs are open.
+Status: current; four stories and two planted bugs are open.
 
 Any change to the engine moves the simulator's random numbers, and every such move failed 2 to 6 of the 745 stories. `FDSM_SHAKE=N` makes that move on purpose.
 Six shakes had shown 13 stories. Fifty shakes of the 683 quick ones showed 24 in all. Each was traced.
@@ -25,8 +25,8 @@ Six shakes had shown 13 stories. Fifty shakes of the 683 quick ones showed 24 in
 | `Cuts.ASplitThatHasHealed*` | 1 of 6 | In its set-up, a cut-off host that knew no keeper asked 66 hosts at random, four at a time | That host has read before |
 | `Saves.EachGoesToThreeDomains` | 4 | The first save left before one keeper had ever answered | It reads first |
 | `Keepers.OneThatIsBackEmpty*`, `Keepers.CopiesThatOnlyStand*` | 3; 2 | The emptied keeper became the steward, and fetched its copy with no `Mend` | Its recalls are lost |
-| `Overload.TheLaterAHost*` | 23 | Its baseline was 396 to 660 packets, by how many heartbeats happened to carry TCP's acknowledgements | The baseline is worked out, and each figure is the mean of eight seeds. A late host is offered about as much as an average prompt one, and not less |
-| `KnownLimits.DisksThatWereSlow*`, two more of `KnownLimits`, `Finding.TwoKeepersThatDied*`, `Restart.ResetForALostWriter*`, `Patience.ItGrows*`, `ContendedLock.TheNextHolder*` | 1 to 9 | Each counts on an order of events that a delay or a drifting clock can turn round, with no harm | `Story::steady` takes out jitter and drift. The last now demands 40 handoffs, where it allowed 44 |
+| `Overload.TheLaterAHost*` | 23 | Its baseline was 396 to 660 packets, by how many heartbeats happened to carry TCP's acknowledgements | The baseline is worked out, and each figure is the mean of eight seeds. That is looser, so the old comparison stays as `late-host-offered-more` |
+| `KnownLimits.DisksThatWereSlow*`, three more of `KnownLimits`, four of `Finding`, `Restart.ResetForALostWriter*`, `Patience.ItGrows*`, `ContendedLock.TheNextHolder*` | 1 to 9 | Each counts on an order of events that a delay or a drifting clock can turn round, with no harm | `Story::steady` takes out jitter and drift. The last now demands 40 handoffs, where it allowed 44 |
 
 A wrong guess: waiting two leases before a retirement took three stories from 1 failure in 49 to 22 in 60. The cause was that hosts learn of a retirement at different times, and a young generation had hidden that.
 
@@ -34,15 +34,16 @@ A wrong guess: waiting two leases before a retirement took three stories from 1 
 
 | story | weakness |
 | --- | --- |
-| `WideExchanges.AStripIsNever*` (18), `Exchanges.RanksThatUnmapAfter*` (9) | A request that crosses an invalidation takes its page off the plan, which costs faults. They run steady until the exchange mends that, and should then lose that line |
-| `PacketLoss.HostThatLosesMost*` | `lossy-host-renewed-late`. No renewal reaches the host in its first 0.8 s, and the next story has the case in which one does |
-| `Resets.NodeThatKeepsCausing*`, for a keeper | A keeper that restarts forgets its own strikes. If it wins the race to be the steward, it cannot be barred |
+| `WideExchanges.AStripIsNever*` (18), `Exchanges.RanksThatUnmapAfter*` (9) | A request that crosses an invalidation takes its page off the plan, which costs faults: `crossed-strip-leaves-plan`. They run steady until the exchange mends that, and should then lose that line |
+| `Resets.NodeThatKeepsCausing*`, for a keeper | A keeper that restarts forgets its own strikes. If it wins the race to be the steward, it cannot be barred: `flapping-keeper-escapes-bar` |
 
 ## Not shaken
 
 | story | why |
 | --- | --- |
 | `Cuts.ASlowBridgeIsNotFloodedEither` | `slow-bridge-is-flooded` can fence a writer. In the trace, a keeper ended its lease 1.35 s after the split, with no grace |
+| `PacketLoss.HostThatLosesMost*` | `lossy-host-renewed-late` strikes one of its 20 runs in about one shake of eight. A copy in which no renewal reaches the host for 0.8 s is shaken. It is looser, and so replaces nothing |
+| `CompetingCheckpoints.NoneOfMany*` | Once, a caller was overtaken 43 times where 30 are allowed. Not traced |
 | `CompetingRestores.SoDoThose*` | Once in 49, an addition was not served within six restores. Not traced |
 
 The planted bugs `route-sleeps-on` and `eviction-not-final` escape their stories under some shakes. Planted bugs are not shaken yet.

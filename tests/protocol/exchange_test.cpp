@@ -1,5 +1,6 @@
 // Ranks in a ring exchange strips, each with its round in it. Once that is learnt they neither fault nor
 // invalidate, and a reader's old copy is still gone before the next store lands.
+#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -212,6 +213,32 @@ TEST_F(WideExchanges, AStripIsNeverSavedForItsReaderAndIsInvalidatedOnce) {
   EXPECT_EQ(reader.demand_faults, waits);
   EXPECT_LE(reader.local_faults, wide_pages / 2);
   EXPECT_EQ(progress[1].wrong_loads, 0);
+}
+
+bool wide_strip_stays_on_the_plan(std::uint64_t seed) {
+  Story story{9, seed, wide_pages / 16};
+  const std::vector nodes{story.bystanders()[0], story.bystanders()[1]};
+  const std::vector<Process*> ranks = story.start_job(nodes);
+  EXPECT_TRUE(story.all_call(ranks, restore()));
+  std::array<Progress, 2> progress;
+  for (const std::uint32_t rank : {0, 1})
+    ranks[rank]->start_thread(pass_wide_strip(*ranks[rank], rank, progress[rank]));
+  const auto faults_after = [&](std::uint64_t round) {
+    EXPECT_TRUE(
+        story.wait_until([&] { return std::min(progress[0].round, progress[1].round) >= round; }, 20s));
+    return story.host(nodes[1]).engine().counters().demand_faults;
+  };
+  const std::uint64_t first = faults_after(1);
+  const std::uint64_t last = faults_after(4);
+  EXPECT_EQ(progress[1].wrong_loads, 0);
+  return last == first;
+}
+
+// With jitter, a request can cross an invalidation. Seeds are tried until one does.
+TEST(UnsteadyExchanges, AStripStaysOnThePlan) {
+  bool stays = true;
+  for (std::uint64_t seed = 1; stays && seed <= 200; ++seed) stays = wide_strip_stays_on_the_plan(seed);
+  KNOWN_ISSUE("crossed-strip-leaves-plan", stays);
 }
 
 class SlowUnmapping : public WideExchanges, public testing::WithParamInterface<std::uint64_t> {};

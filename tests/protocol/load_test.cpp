@@ -241,6 +241,13 @@ TEST(Overload, TheLaterAHostIsTheFewerPacketsItIsOffered) {
   }
 }
 
+TEST(Overload, ALateHostIsOfferedFewerPacketsThanAPromptOneInEachRun) {
+  bool fewer = true;
+  for (std::uint64_t seed = 1; fewer && seed <= 200; ++seed)
+    fewer = packets_offered(1000, seed) < packets_offered(1, seed);
+  KNOWN_ISSUE("late-host-offered-more", fewer);
+}
+
 TEST(Rounds, HeartbeatsOfEveryNodeToEveryOtherShareFewPackets) {
   constexpr std::uint64_t hosts = 100;
   constexpr std::uint64_t rounds = 20;

@@ -19,15 +19,15 @@ Duration longest_write_beside(Story& story, Process& rival) {
   return longest;
 }
 
-TEST(PacketLoss, HostThatLosesMostOfItsPacketsCostsTheOthersOneFailure) {
+/// Nothing reaches the lossy host for `deaf_for`.
+void expect_one_failure_from_loss(Duration deaf_for) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     Story story{7, seed};
     const NodeId lossy = story.view().steward.node;
     Process& process = story.map(lossy);
     ASSERT_TRUE(story.store(process, 1));
     story.fabric().conditions.lossy_hosts[lossy] = 50 + seed % 4 * 10;
-    // No renewal reaches it before it knows of its loss. The next story has one that does.
-    const Time knows_at = story.now() + 800ms;
+    const Time knows_at = story.now() + deaf_for;
     story.lose(
         [&, knows_at](NodeId, NodeId to, const Batch&) { return to == lossy && story.now() < knows_at; });
     EXPECT_LE(longest_write_beside(story, process) / 1ms, Story::bound / 1ms) << seed;
@@ -38,6 +38,10 @@ TEST(PacketLoss, HostThatLosesMostOfItsPacketsCostsTheOthersOneFailure) {
     EXPECT_TRUE(story.becomes_whole(lossy));
   }
 }
+
+TEST(PacketLoss, HostThatLosesMostOfItsPacketsCostsTheOthersOneFailure) { expect_one_failure_from_loss(0ms); }
+
+TEST(PacketLoss, SoDoesOneThatIsNotRenewedBeforeItKnowsOfItsLoss) { expect_one_failure_from_loss(800ms); }
 
 // Its lease may be renewed once more before it knows of its loss. Seeds are tried until one has that luck.
 TEST(PacketLoss, AlsoIfItHearsNothingAfterALateRenewal) {

@@ -1,4 +1,5 @@
 // Races within a reset that chance seldom arranges.
+#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -290,6 +291,24 @@ TEST(Resets, NodeThatKeepsCausingThemIsBarredForADoublingTime) {
     EXPECT_TRUE(fail_once(100ms));
     EXPECT_TRUE(fail_once(100ms));
   }
+}
+
+// It takes a clock that is faster than the others', so seeds are tried until one has it.
+TEST(Resets, KeeperThatKeepsCausingThemNeverBecomesTheStewardAgain) {
+  bool barred = true;
+  for (std::uint64_t seed = 1; barred && seed <= 1000; ++seed) {
+    Story story{7, seed};
+    const NodeId flapper = story.keepers()[0];
+    const NodeId client = story.bystanders()[1];
+    for (int failure = 1; barred && failure <= 7; ++failure) {
+      ASSERT_TRUE(story.store(story.map(flapper), 1, 30s));
+      story.host(flapper).crash();
+      story.host(flapper).start();
+      ASSERT_TRUE(story.write(client, 2));
+      barred = failure < 4 || story.view().steward.node != flapper;
+    }
+  }
+  KNOWN_ISSUE("flapping-keeper-escapes-bar", barred);
 }
 
 // It has forgotten that it let the reader's lease run out, and would be the third to renew it.
