@@ -9,4 +9,4 @@
 - **Why those cannot be exact:** A job reads a file once, somebody changes it, and the job is requeued. If the file has the last step to run, the job must go on. If it has the time step, it must not. `archive.going_on.inputs` runs both, and the launcher sees the same calls.
 - **Test:** `launch.submissions`, which failed before. `archive.strangers` has a steering file.
 - **Cost:** A few system calls for each open, and one more reading of each input, under `fdsm batch` only. A file that has been copied anew is read again before a new submission starts.
-- **Still open:** `unseen-input-changes`: those starts, an edit while the job still runs, and a wrapper's reads, which would need a preloaded library or a tracer in every process.
+- **Since:** [Inputs are compared before every attempt](../../inputs-before-every-attempt.md), on every host. That entry says what is left of `unseen-input-changes`.

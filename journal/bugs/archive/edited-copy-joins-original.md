@@ -6,4 +6,4 @@
 - **Fix:** The two histories differ on the node's own disk: only in one has its folder been copied. A node notes its folder's path and inode, and the addresses. If both have changed, but neither its own address nor `move`, it refuses to start, and names both ways on.
 - **Test:** `folders.copies`, which failed before.
 - **Cost:** A small file for each node. Whoever moves a folder and edits another host's address at once must remove it.
-- **Still open:** `edited-copy-shares-hosts`, for a copy that is started before the edit, an edit of the original, and a node with no such note. A blank one has the same files as a host that has lost its folder, and must catch up.
+- **Fixed later:** `edited-copy-shares-hosts`. The note missed a copy that was started before the edit, an edit of the original, and a blank node. The greeting now has a digest of the whole address list, and the note is gone. The price is that an address changes only while all nodes are down.
