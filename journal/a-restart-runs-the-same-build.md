@@ -33,6 +33,6 @@ glibc's libm has variants for FMA with AVX2, FMA4, AVX and SSE4.1. The last two 
 
 ## What it does not see
 
-Libraries that choose by processor themselves, such as OpenBLAS. An upgrade of the system's libm. A module that is loaded after the job's last step. Ranks of one executable that mean to link different builds under one name are refused.
+Libraries that choose by processor themselves, such as OpenBLAS. An upgrade of the system's libm. A module that is loaded after the job's last step, closed within a step, or found in another folder. Ranks of one executable that mean to link different builds under one name are refused.
 
 The record keeps its format: the count of libraries is in bytes that earlier versions left zero.

@@ -119,8 +119,9 @@ void LockTables::handle(Table& table, Peer from, const msg::LockRequest& request
   };
   const auto join_line = [&] {
     std::vector<Waiter>& line = table.lines[request.name];
-    const Waiter waiter{from, request.ticket, context_.now - request.waited, request.kind == Ask::park,
-                        request.yields};
+    const Waiter waiter{
+        from,           request.ticket, context_.now - request.waited, request.kind == Ask::park,
+        request.yields, request.tries};
     line.insert(std::ranges::upper_bound(line, waiter.since, {}, &Waiter::since), waiter);
   };
 
@@ -129,9 +130,10 @@ void LockTables::handle(Table& table, Peer from, const msg::LockRequest& request
   if (request.kind == Ask::acquire || request.kind == Ask::reclaim) {
     if (holds) {
       holder->second.reclaimed = true;
+      holder->second.tries = request.tries;
       return tell_holder(table, request.name, holder->second);
     }
-    if (request.tries && holder != table.holders.end() && holder->second.reclaimed &&
+    if (request.tries && holder != table.holders.end() && holder->second.reclaimed && !holder->second.tries &&
         request.kind == Ask::acquire)
       return reply(Reply::taken);
     return request.kind == Ask::reclaim ? reply(Reply::lost) : join_line();
@@ -217,7 +219,8 @@ void LockTables::promote_waiters(Table& table, ShardId shard, const Tenancy& ten
           context_.era.exclusive % 2 == 0 || (known && holder->second.cuttable && !holder->second.repaired);
       const bool died = dead && !(known && holder->second.repaired);
       tell_holder(table, name,
-                  table.holders[name.id] = {line.front().peer, line.front().ticket, died, true, cuttable});
+                  table.holders[name.id] = {line.front().peer, line.front().ticket, died, true, cuttable,
+                                            false, line.front().tries});
       announce(table, name, line);
       line.erase(line.begin());
       table.changed = true;

@@ -35,6 +35,7 @@ class LockTables final : public Occupant {
     /// while a job that restores has the block.
     bool cuttable = false;
     bool repaired = false;  ///< It is free, whatever `Deaths` says.
+    bool tries = false;     ///< It only looks whether another has the lock, so it never counts as `taken`.
   };
   struct Waiter {
     Peer peer;
@@ -42,6 +43,7 @@ class LockTables final : public Occupant {
     Time since{};
     bool parked = false;
     bool yields = false;
+    bool tries = false;
   };
   /// Locks whose holders may have died, and of which an earlier fdsm kept no entry. It may name others too.
   struct Deaths {

@@ -62,7 +62,8 @@ Result<> JobView::check_version() const {
     return observe(site_.config, key, {}, job_view_patience);
   });
   for (std::size_t node = 0; replies && node < replies->size(); ++node) {
-    if (const auto& reply = (*replies)[node]; !reply && reply.error().code == EPROTONOSUPPORT) {
+    if (const auto& reply = (*replies)[node];
+        !reply && reply.error().message.starts_with("it speaks protocol version")) {
       return fail(fmt::format("cannot tell how the job is. Ask with the fdsm that {} runs: {}",
                               site_.config.name(static_cast<NodeId>(node)), reply.error().message));
     }

@@ -22,6 +22,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+const fs::file_time_type loaded_at = fs::file_time_type::clock::now();
+
 /// libm has three kinds of sin, exp, pow and their like. Its other variants give the same bits.
 std::uint8_t kind_of_processor() {
   enum : std::uint8_t { plain = 1, fma, fma4 };
@@ -104,13 +106,16 @@ void OwnBuild::look_at_loaded_objects() {
   std::string program = fs::read_symlink("/proc/self/exe", missing);
   if (program.ends_with(" (deleted)")) program.erase(program.rfind(' '));
   // Ranks may run different programs, and a child of fork goes by other digests.
-  const std::string owner = fs::path{program}.filename().string() + (fork_depth() == 0 ? "/" : "//");
+  const std::string owner = program + (fork_depth() == 0 ? "/" : "//");
   const std::vector<Found> found = fork_depth() == 0 ? loaded_objects(program) : mapped_code();
 
   // If the record has no room for all, it gets those that somebody has built last.
   std::multimap<fs::file_time_type, job::Library, std::greater<>> newest_first;
-  for (const auto& [path, id, is_linked] : found) {
+  for (const auto& [given, id, is_linked] : found) {
+    const std::string path = given.starts_with("linux-vdso") ? given : fs::absolute(given, missing).string();
     if (!names_.emplace(path, 0).second || may_be_upgraded(path)) continue;
+    // A module that is newer than this process is the job's own work, as from a compiler that it runs.
+    if (!is_linked && fs::last_write_time(path, missing) > loaded_at) continue;
     // The loader may find a linked library in another folder next time. Modules share names across folders.
     const std::string name = is_linked ? fs::path{path}.filename().string() : path;
     const std::string code = id.empty() ? read_file(path).value_or("") : id;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <cstring>
+#include <thread>
 
 #include "record/placement.h"
 #include "system/clock.h"
@@ -38,13 +39,27 @@ bool present_here(const Connection& connection, std::uint32_t run) {
   return folder && ::fcntl(folder.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
+bool is_taken(const Answer& answer) {
+  return answer.outcome == Outcome::unavailable && answer.value == call::Lock::taken;
+}
+
+/// Waits for a holder that has just died, but never passes for a launcher itself.
+Answer try_until_free(Connection& connection, LockName lock, Timeout patience) {
+  for (const Time due = boot_time() + patience;;) {
+    Answer answer = connection.call(call::Lock{.name = lock, .tries = true}, patience);
+    if (!is_taken(answer) || boot_time() >= due) return answer;
+    std::this_thread::sleep_for(std::min<Duration>(connection.lease() / 8, due - boot_time()));
+    patience = std::chrono::ceil<Timeout>(std::max<Duration>(due - boot_time(), connection.lease() / 8));
+  }
+}
+
 /// Only a steward's word counts, either way. A call that times out may merely be slow.
 Tried<bool> has_a_launcher(Connection& connection, const JobRecord& record) {
   if (present_here(connection, record.run)) return true;
   for (const NodeId host : members(record.launchers)) {
     const LockName lock = presence_lock(record.run, host);
     const Answer answer = connection.call(call::Lock{.name = lock, .tries = true}, lock_patience(connection));
-    if (answer.outcome == Outcome::unavailable && answer.value == call::Lock::taken) return true;
+    if (is_taken(answer)) return true;
     if (answer.outcome != Outcome::ok && answer.outcome != Outcome::holder_died)
       return tl::unexpected{connection.usable() ? Outcome::unavailable : answer.outcome};
     connection.let_go(lock);
@@ -84,9 +99,9 @@ Tried<bool> is_abandoned(Connection& connection, const JobRecord& record, Timeou
   if (!record.active() || present_here(connection, record.run)) return false;
   for (const NodeId host : members(record.launchers)) {
     const LockName lock = presence_lock(record.run, host);
-    const auto taken = ask(connection, call::Lock{lock}, patience);
-    if (!taken && connection.usable()) return false;
-    JOB_TRY(taken);
+    const Outcome outcome = try_until_free(connection, lock, patience).outcome;
+    if (outcome != Outcome::ok && outcome != Outcome::holder_died)
+      return connection.usable() ? Tried<bool>{false} : tl::unexpected{outcome};
     connection.let_go(lock);
   }
   return true;

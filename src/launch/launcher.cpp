@@ -463,8 +463,7 @@ std::string Launcher::changed_input(bool has_rank_zero) {
   std::vector<std::string> may_change = order_.may_change;
   for (const char* ours : {"node-*", "rank-*.pid", "cluster.toml"})
     may_change.push_back(site_.folder.root / ours);
-  if (!record_.has_checkpoint || (was_asked_by_hand(order_) && !input_watch_.has_followed()))
-    may_change = {"*"};
+  if (!record_.has_checkpoint || was_asked_by_hand(order_)) may_change = {"*"};
   return input_watch_.changed_file(record_, has_rank_zero, may_change);
 }
 
@@ -490,6 +489,7 @@ Tried<> Launcher::take_up_attempt() {
       input_noted_in_ == attempt ? std::nullopt : std::optional{InputMark{record_.input}}};
   const auto start_ranks = [&](RankInput input) {
     if (record_.filling == 0) std::ranges::copy(input_watch_.follow(), std::back_inserter(input.environment));
+    if (record_.filling == 0) *order_.has_started_ranks = true;
     return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
   };
   attempt_.emplace(supervisor_, record_, order_, call_timeout_);

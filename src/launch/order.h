@@ -53,6 +53,8 @@ struct Order {
   std::vector<std::string> may_change;  ///< Patterns of files that the job reads, and that are no inputs.
   /// The JobRecord::job_id of a job that this command has run already, on a cluster that was then lost.
   std::uint64_t own_job = 0;
+  /// Shared with the copies that this command gives to its later clusters.
+  std::shared_ptr<bool> has_started_ranks = std::make_shared<bool>();
   std::uint32_t most_stalls = 10;
   Duration max_lost = Cadence{}.max_lost;
   StopOptions stop;
@@ -88,7 +90,7 @@ inline constexpr const char* work_is_elsewhere =
 /// Somebody has just asked this job to go on, and so has had a chance to think of its inputs.
 [[nodiscard]] inline bool was_asked_by_hand(const Order& order) {
   const bool continues = order.uses_block && !order.unasked && !order.is_unit;
-  return order.batch_job.requeues == 0 && order.own_job == 0 && (order.resume || continues);
+  return order.batch_job.requeues == 0 && !*order.has_started_ranks && (order.resume || continues);
 }
 /// True with --fresh, unless a requeued script would erase its own progress.
 [[nodiscard]] bool erases(const job::JobRecord& record, const Order& order);

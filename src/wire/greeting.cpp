@@ -7,11 +7,9 @@ namespace fdsm::wire {
 Result<> check_greeting(const Greeting& ours, const Greeting& theirs) {
   if (theirs.magic != ours.magic) return fail("it does not speak fdsm's protocol");
   if (theirs.version != ours.version || theirs.fingerprint != ours.fingerprint) {
-    return fail(Error{
-        fmt::format(
-            "it speaks protocol version {} ({:08x}), not {} ({:08x}); install the same fdsm on every host",
-            theirs.version, theirs.fingerprint, ours.version, ours.fingerprint),
-        EPROTONOSUPPORT});
+    return fail(fmt::format(
+        "it speaks protocol version {} ({:08x}), not {} ({:08x}); install the same fdsm on every host",
+        theirs.version, theirs.fingerprint, ours.version, ours.fingerprint));
   }
   const auto asks = [](const Greeting& side) { return side.from == observer && side.cluster == any_cluster; };
   if (theirs.cluster != ours.cluster && !asks(ours) && !asks(theirs)) {

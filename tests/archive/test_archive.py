@@ -228,7 +228,7 @@ class Strangers(ArchiveTest):
     def test_a_requeued_batch_job_goes_on_despite_its_fresh(self):
         self.assert_runs(0, 2, "--fresh", SLURM_JOB_ID="7", **UNFINISHED)
         self.wipe()
-        self.assert_runs(2, 3, "--fresh", SLURM_JOB_ID="7", SLURM_RESTART_COUNT="1")
+        self.assert_runs(2, 3, "--fresh", "--may-change", "last", SLURM_JOB_ID="7", SLURM_RESTART_COUNT="1")
 
     def test_a_twin_is_refused_while_the_job_lives_and_deposes_one_that_is_paused(self):
         job = self.start(FOR_EVER, "--archive-every", "200ms")

@@ -140,6 +140,15 @@ TEST_F(Presence, AStewardSaysThatALaunchersLockIsHeld) {
   EXPECT_TRUE(job::await_sign_of_life(*outsider, record).value().active());
 }
 
+TEST_F(Presence, AnotherHostThatOnlyTriesTheLockIsNoLauncher) {
+  const job::JobRecord record = begin_job();
+  const LockName lock = job::presence_lock(record.run, NodeId{hosts - 1});
+  ASSERT_TRUE(job::ask(*launcher, call::Lock{.name = lock, .tries = true}));
+  EXPECT_FALSE(job::await_sign_of_life(*outsider, record));
+  launcher->let_go(lock);
+  EXPECT_EQ(job::await_sign_of_life(*outsider, record).value().state, job::State::abandoned);
+}
+
 // Each lock is free when its turn comes, as when the hosts are restarted one after another.
 TEST_F(Presence, AJobThatWentOnWhileItsLocksWereTriedIsNotClosed) {
   const job::JobRecord first = begin_job();

@@ -8,6 +8,7 @@ import unittest
 from pathlib import Path
 
 from jobs import SMALL, HostsTest, steps
+from known_issue import known_issue
 from user import BUILD, FDSM, SOURCE, Background, attempt, run
 
 # In each of ten steps a rank adds what its library gives. After the fifth, rank 0 runs and removes "event".
@@ -113,6 +114,22 @@ class OnOneHost(BuildTest):
             self.build(f"{name}.so", 1, f"-Wl,--build-id=0x{name.encode().hex()}")
         wrapper = "test -e happened && m=b || m=a; MODULE=./$FDSM_RANK/$m.so exec ./program"
         self.assert_sums([10, 10], self.job(event=KILL, program=("sh", "-c", wrapper)))
+
+    def test_ranks_may_run_different_programs_of_one_name_and_load_their_own_folders_modules(self):
+        for rank in 0, 1:
+            self.build(f"{rank}/module.so", 1, f"-Wl,--build-id=0x0{rank}")
+            run("cc", f"-O{rank}", "program.c", *self.flags, "-o", f"{rank}/program")
+        for program in "./program", "../program":
+            wrapper = f"cd $FDSM_RANK; MODULE=./module.so exec {program}"
+            self.assert_sums([10, 10], self.job("--fresh", program=("sh", "-c", wrapper)))
+
+    def test_a_module_that_the_loader_finds_in_another_folder_should_count_too(self):
+        self.build("lib/module.so", 1)
+        self.build("other/module.so", 100)
+        search = f"LD_LIBRARY_PATH={os.environ['LD_LIBRARY_PATH']}:{self.folder}/other"
+        status, output = self.job(event=f"rm lib/module.so; {KILL}", variables=["MODULE=module.so", search])
+        with known_issue("unseen-library-changes"):
+            self.assertNotEqual(status, 0, output)
 
     def test_libfdsm_may_be_upgraded(self):
         library = (BUILD / "lib/libfdsm.so.0").read_bytes()

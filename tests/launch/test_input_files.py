@@ -7,7 +7,7 @@ import unittest
 from pathlib import Path
 
 from jobs import AS_UNIT, HostsTest, steps
-from user import FDSM, Background, attempt
+from user import FDSM, Background, attempt, run
 
 # Its first argument runs before the first step of each attempt, and its second in each step.
 # Rank 0 is killed once, after step 3.
@@ -80,11 +80,25 @@ class OnOneHost(InputTest):
             "open('file', 'a').write('x')",
             "Path('draft').write_text(str(step)), os.rename('draft', 'file')",
             "block.keep_file('log'), Path('draft').write_text(str(step)), os.rename('draft', 'file')",
+            "os.truncate('file', step)",
+            "Path(str(step)).write_text(str(step)), os.unlink('file'), os.link(str(step), 'file', "
+            "follow_symlinks=False)",
             "subprocess.run('echo x >>file', shell=True), open('file').read()",
         ):
             with self.subTest(write):
                 Path("killed").unlink(missing_ok=True)
                 self.assert_finishes(self.job(READ, write, options=["--fresh"]))
+
+    def test_also_from_a_folder_that_it_replaces(self):
+        Path("state").mkdir(), Path("state/file").write_text("0")
+        swap = "os.mkdir('new'), Path('new/file').write_text(str(step)), os.rename('state', f'old{step}')"
+        self.assert_finishes(self.job("open('state/file').read()", swap + ", os.rename('new', 'state')"))
+
+    def test_a_module_that_python_has_compiled_earlier_is_an_input(self):
+        Path("settings.py").write_text("DT = 1")
+        run(sys.executable, "-m", "compileall", "settings.py")
+        status, output = self.job("import settings", meanwhile="echo DT = 100 >settings.py")
+        self.assertEqual((status, "settings.py has changed" in output), (1, True), output)
 
     def test_a_steering_file_that_it_polls_may_change(self):
         steer = f"step == 2 and os.system('echo 2 >file'); {READ}"

@@ -6,4 +6,4 @@
 - **Fix:** That time counts only once the locks' shards serve. Until then the start waits.
 - **Test:** `Presence.LocksThatWaitForALateKeeperAreNoSignOfLife`, which failed before.
 - **Cost:** A start that finds a run active asks up to 64 shards. A host that returns to a live job joins it only once they serve, or its record changes.
-- **Fixed later:** `slow-locks-revive-dead-run`. On slow hosts free locks timed out, and passed for held. A timeout is no evidence, so a lock can now be tried: its steward answers `taken` only for a holder that it has heard in this generation. With no answer the start waits.
+- **Fixed later:** `slow-locks-revive-dead-run`. On slow hosts free locks timed out, and passed for held. A timeout is no evidence, so a lock can now be tried: its steward answers `taken` only for a holder that it has heard in this generation. With no answer the start waits. At first another host's try passed for a launcher, so the steward now notes which holders only try.

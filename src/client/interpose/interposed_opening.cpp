@@ -124,6 +124,7 @@ int close_file(int descriptor) {
   return plain<close_file>(descriptor);
 }
 int create(const char* name, mode_t mode) { return named(plain<create>(name, mode), AT_FDCWD, name); }
+int cut(const char* name, off_t length) { return named(plain<cut>(name, length), AT_FDCWD, name); }
 FILE* open_stream(const char* name, const char* mode) {
   return opened(plain<open_stream>(name, mode), name, mode);
 }
@@ -154,18 +155,22 @@ Route route(void* libc, const char* name) {
   if (libc == nullptr) return false;
   std::string_view{pipe}.copy(launchers_pipe.data(), launchers_pipe.size() - 1);
   report(0, FileUse::read, STDIN_FILENO, "", STDIN_FILENO);
-  for (const int output : {STDOUT_FILENO, STDERR_FILENO}) named(0, output, "");
+  constexpr int usual_descriptors = 64;
+  for (int output = STDOUT_FILENO; output < usual_descriptors; ++output) {
+    const long flags = bare(SYS_fcntl, output, F_GETFL);
+    if (flags >= 0 && (flags & O_ACCMODE) != O_RDONLY) report(0, FileUse::written, output, "", output);
+  }
   has_fortran = ::dlsym(RTLD_DEFAULT, "_gfortran_st_open") != nullptr;
   ::dlerror();
   if (has_fortran && !divert(std::array{route<close_file>(libc, "close")})) return false;
   // The other 64-bit twins share their addresses.
   return divert(std::array{
       route<open_file>(libc, "open"), route<open_at>(libc, "openat"), route<open_checked>(libc, "__open_2"),
-      route<open_checked>(libc, "__open64_2"), route<create>(libc, "creat"),
-      route<open_stream>(libc, "fopen"), route<reopen_stream>(libc, "freopen"),
-      route<reopen_stream>(libc, "freopen64"), route<give_name<SYS_rename>>(libc, "rename"),
-      route<give_name<SYS_link>>(libc, "link"), route<give_name<SYS_symlink>>(libc, "symlink"),
-      route<give_name_at<SYS_renameat>>(libc, "renameat"),
+      route<open_checked>(libc, "__open64_2"), route<create>(libc, "creat"), route<cut>(libc, "truncate"),
+      route<give_name_at<SYS_linkat>>(libc, "linkat"), route<open_stream>(libc, "fopen"),
+      route<reopen_stream>(libc, "freopen"), route<reopen_stream>(libc, "freopen64"),
+      route<give_name<SYS_rename>>(libc, "rename"), route<give_name<SYS_link>>(libc, "link"),
+      route<give_name<SYS_symlink>>(libc, "symlink"), route<give_name_at<SYS_renameat>>(libc, "renameat"),
       route<give_name_at<SYS_renameat2>>(libc, "renameat2")});
 }();
 

@@ -38,6 +38,7 @@ bool may_be_input(const std::string& path, const std::string& here) {
     return path.find(part, is_near ? here.size() : 0) != std::string::npos;
   };
   if (has("/.") || has("/__pycache__/") || has(".fdsm")) return false;
+  if (path.ends_with(".py") && fs::path{path}.parent_path().filename() == "fdsm") return false;
   if (is_near) return true;
   struct stat status{};
   return std::ranges::none_of(systems, [&](std::string_view start) { return path.starts_with(start); }) &&
@@ -50,6 +51,14 @@ std::string without_dots(const fs::path& path) {
   if (std::ranges::count(path, fs::path{".."}) != 0)
     return fs::weakly_canonical(path.parent_path(), ignored) / path.filename();
   return path.lexically_normal();
+}
+
+/// Python opens only its compiled copy of a module. Empty for any other file.
+std::string source_of(const fs::path& path) {
+  const fs::path package = path.parent_path().parent_path();
+  if (path.extension() != ".pyc" || path.parent_path().filename() != "__pycache__") return "";
+  const std::string name = path.filename();
+  return package / (name.substr(0, name.find('.')) + ".py");
 }
 
 }  // namespace
@@ -165,13 +174,20 @@ class InputWatch::Collector {
     return launch::names_of(note_.job_id, path);
   }
 
+  [[nodiscard]] bool was_only_touched(const std::string& path, const InputFile& file) {
+    return !file.varies && file.digest != 0 && fs::file_size(path, ignored_) <= most_bytes_for_all_hosts &&
+           digest_of_file(path, 1) == file.digest;
+  }
+
   void note_read(const std::string& given, std::uint64_t stamp) {
-    const std::string path =
-        own_links_.contains(given) ? fs::weakly_canonical(given, ignored_).string() : given;
+    std::string path = own_links_.contains(given) ? fs::weakly_canonical(given, ignored_).string() : given;
+    if (const std::string source = source_of(path); const auto its_stamp = stamp_of(source))
+      std::tie(path, stamp) = std::pair{source, *its_stamp};
     if (!may_be_input(path, here_) && !may_be_input(path, working_folder())) return;
     InputFile& file = note_.files[path];
     const auto names = names_of(path);
-    if (read_[names.front()].contains(path) && stamp != file.stamp) written_.insert(names.front());
+    if (read_[names.front()].contains(path) && stamp != file.stamp && !was_only_touched(path, file))
+      written_.insert(names.front());
     if (was_written(names)) set_aside(file);
     for (const std::size_t name : names) read_[name].insert(path);
     restamp(path, file, stamp);
@@ -193,6 +209,11 @@ class InputWatch::Collector {
 
   void note_written(const std::string& path) {
     if (const auto found = note_.files.find(path); found != note_.files.end()) set_aside(found->second);
+    // It may be a folder that has been renamed.
+    const std::string folder = path.ends_with('/') ? path : path + '/';
+    for (auto below = note_.files.lower_bound(folder);
+         below != note_.files.end() && below->first.starts_with(folder); ++below)
+      set_aside(below->second);
     for (const std::size_t name : names_of(path)) {
       if (written_.insert(name).second) unlisted_outputs_ += fmt::format("{}\n", name);
       if (!read_.contains(name)) continue;

@@ -26,7 +26,6 @@ class InputWatch {
   /// After that, and before ranks start. The files that the job has read count as they are now. Returns what
   /// to add to the ranks' environment.
   [[nodiscard]] std::vector<std::string> follow();
-  [[nodiscard]] bool has_followed() const { return collector_ != nullptr; }
   /// The job has finished.
   void remove_notes();
 
