@@ -1,6 +1,6 @@
 # A job that saves one step again and again restarts for ever
 
-Status: fixed. Each node says in a checkpoint's last meeting whether it has saved a page since the restore. The same step with the same bytes is no progress.
+Status: open, as `repeated-checkpoint-restarts-for-ever`, for a job with protected variables, whose table notes each restore and so has new bytes. Otherwise it is fixed. Each node says in a checkpoint's last meeting whether it has saved a page since the restore. The same step with the same bytes is no progress.
 
 - **Found by:** An independent tester of the launcher.
 - **How it showed:** A loop that takes its checkpoint at the top, and is killed in the same step each time, as for want of memory, was never given up.
