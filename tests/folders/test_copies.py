@@ -91,6 +91,9 @@ class Copies(CopyTest):
         while not any("another address" in log.read_text() for log in self.branch.glob("node-1/*log")):
             self.assertLess(time.monotonic(), deadline)
             time.sleep(0.05)
+        status, output = attempt(FDSM, "status", "--dir", self.original, "--wait", 5)
+        self.assertNotEqual(status, 0, output)
+        self.assertRegex(output, r"(unheard|down|silent) +node 1\b")
 
     def test_one_node_of_a_copy_that_has_gone_on_does_not_change_the_original(self) -> None:
         with cluster(self.branch):
