@@ -7,6 +7,7 @@ import time
 import unittest
 from pathlib import Path
 
+from known_issue import known_issue
 from landlock import HAS_LANDLOCK, REHEARSE
 from rehearsals import MODEL, RUN, RehearsalTest
 from user import FDSM, Background, attempt, cluster, run, socket_of
@@ -133,6 +134,22 @@ class Verdicts(RehearsalTest):
         kept = Path(self.rehearse(1, words, *RUN, *MODEL, options=ONE_STEP).split()[-1])
         counts = [(kept / name / "work/log").read_text().count("\n") for name in ("unbroken", "restarted")]
         self.assertEqual(counts, [4, 5])
+
+    def test_a_variable_that_a_checkpoint_only_carries_should_be_no_difference(self):
+        self.write_model("""
+            block.protect_later("rare"); rare = None
+            for step in steps(block.restore()):
+                if step % 3 == 1:
+                    if rare is None:
+                        block.protect("rare", rare := numpy.zeros(1))
+                    rare += step
+            assert rare == 5
+            """)
+        command = FDSM, *REHEARSE, *ONE_STEP, "--", *RUN, *MODEL
+        status, output = attempt(*command, cwd=self.work, env=self.environment)
+        self.assertRegex(output, f"{PASSED}|variable 'rare' of rank 0 exists at step 3 only in the unbroken")
+        with known_issue("rehearsal-misses-carried-values"):
+            self.assertEqual(status, 0)
 
     def test_a_tile_is_named(self):
         self.write_model("""
