@@ -133,11 +133,15 @@ int fdsm_protect_later(fdsm_t* dsm, const char* name);
 int fdsm_note_code(fdsm_t* dsm, const char* module, const void* text, size_t bytes);
 /* For a file that is only appended to. Each checkpoint syncs it. fdsm_restore cuts it back to its length at
  * the checkpoint, or this call does if it comes later. Every rank that writes to it must call this first.
- * What it held before the job first kept it is never cut, and nor is a file that has been replaced. */
+ * What it held before the job first kept it is never cut. If it is rotated, the job stops. */
 int fdsm_keep_file(fdsm_t* dsm, const char* path);
 /* The same, for one that is written through a buffer which fdsm cannot see. flush(stream) returns zero for
- * success. It is called now, before each restore, and after the functions of fdsm_before_checkpoint. */
+ * success. It is called now, before each restore, and after the functions of fdsm_before_checkpoint.
+ * For a file under a kept prefix, `path` may be null. */
 int fdsm_keep_stream(fdsm_t* dsm, const char* path, int (*flush)(void* stream), void* stream);
+/* For every path that begins with `prefix`, such as "logs/" or "model.log". Those files may also be renamed,
+ * rewritten or removed. Each checkpoint copies what has changed, and fdsm_restore puts them all back. */
+int fdsm_keep_files(fdsm_t* dsm, const char* prefix);
 /* For bindings. That function of fdsm_before_checkpoint or fdsm_keep_stream may be called again for the same
  * checkpoint. It then neither calls fdsm nor waits for a thread that does. */
 int fdsm_note_repeatable(fdsm_t* dsm, int (*function)(void* argument), void* argument);

@@ -323,6 +323,7 @@ class Block {
   void protect_later(const std::string& name) { check(fdsm_protect_later(handle(), name.c_str())); }
   void unprotect(const std::string& name) { protect(name, nullptr, 0); }
   void keep_file(const std::string& path) { check(fdsm_keep_file(handle(), path.c_str())); }
+  void keep_files(const std::string& prefix) { check(fdsm_keep_files(handle(), prefix.c_str())); }
   /// Also flushes the stream that writes to it, such as a std::ofstream, which must outlive the last
   /// checkpoint and restore.
   template <class Stream>

@@ -29,7 +29,7 @@ module fdsm
     ! protect_new takes the same, for a variable that begins there and keeps its own values.
     generic :: protect_new => protect_new_any
     procedure, private :: protect_any, protect_new_any
-    procedure :: protect_later, unprotect, keep_file
+    procedure :: protect_later, unprotect, keep_file, keep_files
     ! call dsm%array(name, pointer [, shape]) points at a named array. With a shape, or a scalar pointer, it
     ! makes one that is missing. Other languages see the extents in reverse. A failure leaves the pointer as it was.
     generic :: array => array_int8, array_int16, array_int32, array_int64, array_real32, array_real64, &

@@ -216,6 +216,11 @@ module fdsm_c
       character(kind=c_char), intent(in) :: name(*)
       integer(c_size_t), value :: bytes
     end function
+    integer(c_int) function fdsm_keep_files(dsm, prefix) bind(c)
+      import
+      type(c_ptr), value :: dsm
+      character(kind=c_char), intent(in) :: prefix(*)
+    end function
     integer(c_int) function fdsm_keep_file(dsm, path) bind(c)
       import
       type(c_ptr), value :: dsm

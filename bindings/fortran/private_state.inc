@@ -83,3 +83,10 @@ subroutine keep_file(dsm, path, stat)
   integer, intent(out), optional :: stat
   call check(fdsm_keep_file(dsm%handle, trim(path)//c_null_char), stat)
 end subroutine
+
+subroutine keep_files(dsm, prefix, stat)
+  class(fdsm_block), intent(in) :: dsm
+  character(*), intent(in) :: prefix
+  integer, intent(out), optional :: stat
+  call check(fdsm_keep_files(dsm%handle, trim(prefix)//c_null_char), stat)
+end subroutine

@@ -30,6 +30,7 @@ void add_batch(CLI::App& app);
 void add_join(CLI::App& app);
 void add_rehearse(CLI::App& app);
 void add_stop(CLI::App& app);
+void add_let_go(CLI::App& app);
 void add_stand_in(CLI::App& app);
 void add_cluster(CLI::App& app);
 void add_node(CLI::App& app);

@@ -13,6 +13,7 @@ int main(int argc, char** argv) try {
   fdsm::cli::add_join(app);
   fdsm::cli::add_rehearse(app);
   fdsm::cli::add_stop(app);
+  fdsm::cli::add_let_go(app);
   fdsm::cli::add_stand_in(app);
   fdsm::cli::add_cluster(app);
   fdsm::cli::add_node(app);

@@ -3,6 +3,8 @@
 #include "arrays/connected.h"
 #include "client/attachment.h"
 #include "client/output/flushing.h"
+#include "client/output/kept_file.h"
+#include "client/output/kept_prefix.h"
 #include "client/output/sole_appender.h"
 
 namespace fdsm {
@@ -118,18 +120,32 @@ int fdsm_note_repeatable(fdsm_t* dsm, int (*function)(void*), void* argument) {
 
 int fdsm_keep_file(fdsm_t* dsm, const char* path) { return fdsm_keep_stream(dsm, path, nullptr, nullptr); }
 
+int fdsm_keep_files(fdsm_t* dsm, const char* prefix) {
+  using namespace fdsm;
+  return with_attachment(dsm, [&](Attachment& self) -> int {
+    if (prefix == nullptr) return given_null("fdsm_keep_files");
+    if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
+    auto files = KeptPrefix::at(prefix);
+    return files ? self.private_state.keep_file(self, std::move(*files)) : arrays::report(files.error());
+  });
+}
+
 int fdsm_keep_stream(fdsm_t* dsm, const char* path, int (*flush)(void*), void* stream) {
   using namespace fdsm;
   return with_attachment(dsm, [&](Attachment& self) -> int {
-    if (path == nullptr) return given_null("fdsm_keep_file");
+    if (path == nullptr && flush == nullptr) return given_null("fdsm_keep_file");
     if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
-    auto file = KeptFile::at(path);
+    auto file = path != nullptr ? KeptFile::at(path) : nullptr;
     if (!file) return arrays::report(file.error());
-    if (const auto sole = check_sole_appender(self, file->path()); !sole) return arrays::report(sole.error());
+    if (const auto sole = *file ? check_sole_appender(self, (*file)->label()) : arrays::Checked<void>{};
+        !sole)
+      return arrays::report(sole.error());
     const Callback callback{flush, stream};
     if (const Result<> flushed = flush != nullptr ? run(callback, "fdsm_keep_stream") : Result<>{}; !flushed)
       return fail(Outcome::invalid, flushed.error().message);
-    if (const int code = self.private_state.keep_file(self, std::move(*file)); code != FDSM_OK) return code;
+    if (const int code = *file ? self.private_state.keep_file(self, std::move(*file)) : FDSM_OK;
+        code != FDSM_OK)
+      return code;
     const std::lock_guard lock{self.preparations.mutex};
     auto& flushes = self.preparations.flushes;
     if (flush != nullptr && std::ranges::count(flushes, callback) == 0) flushes.push_back(callback);

@@ -6,7 +6,6 @@
 #include "client/attachment.h"
 #include "client/connection/process.h"
 #include "client/open_call.h"
-#include "client/output/rotations.h"
 #include "client/rehearsal.h"
 
 namespace fdsm {
@@ -29,7 +28,6 @@ constexpr std::uint64_t most_refusals = 10;
 }  // namespace
 
 void show_step(const Attachment& self, std::uint64_t step) {
-  rotations::note_step(step);
   if (self.link->usable()) self.link->channel().next_step.store(step + 1, std::memory_order_relaxed);
 }
 

@@ -223,8 +223,13 @@ Result<int> run_job(RunOptions options) {
     fmt::print(stderr, "fdsm: {}\n", path.error().message);
     return path.error().code == ENOENT ? 127 : 126;
   }
-  const Program program{*path,         options.order.command, options.order.ranks,
-                        options.label, !options.unbound,      options.order.stop.signal};
+  const Program program{*path,
+                        options.order.command,
+                        options.order.ranks,
+                        options.label,
+                        !options.unbound,
+                        options.order.stop.signal,
+                        options.order.archive.folder};
   options.order.program_digest = digest_of_program(*path, options.order.command);
   options.order.inherited = inherited_inputs();
   options.order.surroundings = digest_of_surroundings(options.order.batch_job.array_index);

@@ -3,9 +3,8 @@
 import shutil
 import unittest
 
-from known_issue import known_issue
 from models import ModelTest, python
-from user import FDSM, Background, attempt, cluster, run, socket_of
+from user import FDSM, Background, cluster, run
 
 ONE_STEP = python("""
     block.keep_file("out/log"); step = block.restore()
@@ -87,23 +86,6 @@ class Cuts(ModelTest):
             self.job(("env", f"SAVED={saved}", "UNSAVED=", *ONE_STEP), "--resume", folder=folder)
         self.assertEqual(self.text("out/log"), "abcab")
 
-    def test_a_ranks_next_program_goes_on_after_the_log_has_been_put_away(self):
-        model = python("""
-            block.keep_file("log"); step = block.restore() + 1
-            append("log", str(step)), block.checkpoint(step), block.close()
-            """)
-        self.job(("sh", "-c", '"$@" && mv log first && "$@"', "sh", *model))
-        self.assertEqual((self.text("first"), self.text()), ("1", "2"))
-
-    def test_a_name_is_kept_again_whose_log_was_put_away_between_a_restart_and_a_checkpoint(self):
-        self.job(python("""
-            if block.restore() == 0:
-                block.keep_file("log"), append("log", "1"), block.checkpoint(1), die_once()
-            os.rename("log", "first"), block.checkpoint(2)
-            block.keep_file("log"), append("log", "3"), block.checkpoint(3)
-            """))
-        self.assertEqual((self.text("first"), self.text()), ("1", "3"))
-
     def test_a_restart_that_would_rename_a_new_file_onto_the_saved_one_is_refused_until_that_is_back(self):
         code = python("""
             def write(step):
@@ -113,255 +95,18 @@ class Cuts(ModelTest):
         self.assertIn("has been rotated", self.job(code, status=1))
         self.assertIn("has been rotated", self.job(code, "--continue", status=1))
         (self.folder / "old/part").rename(self.folder / "log")
-        self.job(code, "--continue")
+        self.job(code, "--continue", status=75), self.job(code, "--continue")
         self.assertEqual((self.text("old/part"), self.text()), ("123", "456"))
 
-    def test_a_handlers_rotations_are_taken_back_so_that_all_its_files_are_as_with_no_fault(self):
-        code = python("""
-            import logging.handlers
-            block.keep_file(log := sys.argv[1] + "/log")
-            handler = logging.handlers.RotatingFileHandler(log, maxBytes=9, backupCount=20)
-            def write(step):
-                for letter in "abcde":
-                    handler.emit(logging.makeLogRecord({"msg": step + letter}))
-            count_to_six(block.restore(), write)
-            """)
-
-        def files_after(name, *runs):
-            (self.folder / name).mkdir()
-            for options, status in runs:
-                self.job((*code, name), *options, status=status, folder=f"c-{name}")
-            self.remove("died")
-            return {path.name: path.read_text() for path in (self.folder / name).glob("log*")}
-
-        (self.folder / "died").touch()
-        whole = files_after("whole", ((), 0))
-        self.assertEqual(len(whole), 15)
-        self.assertEqual(files_after("restarted", ((), 0)), whole)
-        self.assertEqual(files_after("continued", (("--max-restarts", 0), 137), (("--continue",), 0)), whole)
-
-    def test_so_are_those_of_two_logs_in_turn_wherever_the_kills_come(self):
-        (self.folder / "shim.c").write_text("""
-            int raise(int), unlinkat(int, const char*, int);
-            char *getenv(const char*), *strstr(const char*, const char*);
-            int unlink(const char* path) {
-              const int result = unlinkat(-100, path, 0);
-              return strstr(path, "old/a.1") && *getenv("FDSM_ATTEMPT") == '2' ? raise(9) : result;
-            }""")
-        run("cc", "-shared", "-fPIC", "shim.c", "-o", "shim.so", cwd=self.folder)
-        self.assertIn("2 restarts", self.job(("env", "LD_PRELOAD=./shim.so", *python("""
-            logs = "old/a", "old/b"
-            for log in logs:
-                block.keep_file(log)
-            for step in range(block.restore() + 1, 5):
-                for old, new in (".2", ".3"), (".1", ".2"), ("", ".1"):
-                    for log in logs:
-                        old or append(log, str(step))
-                        (step, log + old) == (4, "old/b") and die_once()
-                        os.path.exists(log + old) and os.rename(log + old, log + new), append(log, "")
-                block.checkpoint(step)
-            """))))
-        self.assertEqual([self.text(f"old/{log}.{n}") for log in "ab" for n in "123"], list("432432"))
-
-    def test_so_is_that_of_a_log_which_was_missing_at_the_checkpoint_or_is_kept_since(self):
-        self.job(python("""
-            def write(step):
-                for name in "log", "late" + step:
-                    block.keep_file(name), append(name, step)
-                    os.rename(name, "old/%02d" % len(os.listdir("old")))
-            step = block.restore()
-            block.keep_file("log"), step and block.keep_file("late3"), count_to_six(step, write)
-            """))
-        self.assertEqual("".join(map(self.text, sorted(self.folder.glob("old/*")))), "112233445566")
-
-    def test_so_is_that_of_a_log_which_the_next_attempt_keeps_only_after_a_checkpoint(self):
-        self.job(python("""
-            if block.restore() == 0:
-                block.keep_file("log"), append("log", "1"), block.checkpoint(1)
-            elif os.environ["FDSM_ATTEMPT"] == "2":
-                block.checkpoint(2), os.kill(os.getpid(), 9)
-            else:
-                block.checkpoint(3), block.keep_file("log")
-            append("log", "3"), os.rename("log", "part"), die_once()
-            """))
-        self.assertEqual(self.text("part"), "13")
-
-    def test_a_log_that_a_finished_job_has_put_away_stays_there(self):
-        code = python("""
-            block.keep_file("log"); step = block.restore() + 1
-            append("log", str(step)), step == 2 and die_once()
-            block.checkpoint(step), os.rename("log", f"part{step}")
-            """)
-        self.job(code), self.job(("false",), "--resume", status=1), self.job(code, "--resume")
-        self.assertEqual((self.text("part1"), self.text("part2")), ("1", "2"))
-
-    def test_a_renumbered_file_of_a_like_name_stays_beside_a_rotation(self):
-        self.job(python("""
-            block.keep_file("out.csv")
-            if block.restore() == 0:
-                block.checkpoint(1), append("out_0.csv", "2"), os.rename("out_0.csv", "out_2.csv")
-                append("out.csv", "2"), os.rename("out.csv", "part"), die_once()
-            """))
-        self.assertEqual([path.name for path in self.folder.glob("[op]*[_r]*")], ["out_2.csv"])
-
-    def test_a_rotation_that_no_output_has_followed_is_right_whether_it_is_repeated_or_not(self):
-        self.assertIn("2 restarts", self.job(python("""
-            def rotate(name, step):
-                name == "d" and os.path.exists(f"old/d{step}") and os.remove(f"old/d{step}")
-                os.rename(name, f"old/{name}{step}")
-            for name in "abd":
-                block.keep_file(name)
-            for step in range(block.restore() + 1, 4):
-                step > 1 and (rotate("b", step - 1), rotate("d", step - 1))
-                step == 2 and int(os.environ["FDSM_ATTEMPT"]) < 3 and os.kill(os.getpid(), 9)
-                for name in "abd":
-                    append(name, str(step))
-                block.checkpoint(step), rotate("a", step)
-            """)))
-        parts = {path.name: path.read_text() for path in self.folder.glob("old/*")}
-        self.assertEqual(parts, {name: name[1] for name in "a1 a2 a3 b1 b2 d1 d2".split()})
-
-    def test_such_a_rotation_is_repeated_after_earlier_checkpoints_and_a_line_for_each_start(self):
-        self.job(python("""
-            block.keep_file("log"); attempt = int(os.environ["FDSM_ATTEMPT"])
-            if block.restore() == 0:
-                append("log", "1"), block.checkpoint(1), block.checkpoint_due(4)
-                os.rename("log", "part"), die_once()
-            if attempt == 2:
-                append("log", ">"), block.checkpoint(2), block.checkpoint(3), os.kill(os.getpid(), 9)
-            if attempt == 3:
-                os.rename("log", "part"), append("log", "5"), block.checkpoint(5), os.kill(os.getpid(), 9)
-            assert open("part").read() == "1>"
-            os.rename("log", "part")
-            """))
-        self.assertEqual(self.text("part"), "5")
-
-    def test_its_repeat_adds_no_second_heading_and_finds_a_log_to_give_a_new_name(self):
-        self.job(python("""
-            block.keep_file("a"), block.keep_file("b"); step = block.restore()
-            os.path.exists("a") and os.path.getsize("a") or append("a", "heading,")
-            block.checkpoint(2) if step else (append("a", "1"), append("b", "1"), block.checkpoint(1))
-            os.rename("a", "part"), os.rename("b", f"old/{step}"), die_once()
-            """))
-        self.assertEqual((self.text("part"), self.text("old/0") + self.text("old/1")), ("heading,1", "1"))
-
-    def test_the_next_rotation_by_way_of_a_temporary_name_is_no_repeat(self):
-        self.job(python("""
-            block.keep_file("a"), block.keep_file("b")
-            for step in range(block.restore() + 1, 3):
-                append("a", str(step)), append("b", str(step))
-                block.checkpoint(1) if step == 1 else block.checkpoint_due(2)
-                os.rename("a", "new"), os.rename("new", f"a{step}")
-                os.rename("b", "new"), os.system(f"mv new b{step}"), die_once()
-            """))
-        self.assertEqual([self.text(name) for name in ("a1", "a2", "b1", "b2")], list("1212"))
-
-    def test_a_period_with_no_output_does_not_get_the_last_ones_through_a_temporary_name(self):
-        status, output = attempt(*self.launcher(), *python("""
-            block.keep_file("log"); step = block.restore()
-            step or (append("log", "1"), block.checkpoint(1))
-            append("log", ""), os.rename("log", "new"), os.rename("new", f"part{step}"), die_once()
-            """), cwd=self.folder)
-        self.assertEqual("".join(map(self.text, self.folder.glob("part*"))), "1")
-        with known_issue("next-rotation-refused"):
-            self.assertEqual(status, 0, output)
-
-    def test_such_a_rotation_is_not_repeated_if_its_file_has_been_compressed(self):
-        output = self.job(python("""
-            block.keep_file("log")
-            block.restore() or (append("log", "1"), block.checkpoint(1))
-            append("log", ""), os.rename("log", "part"), os.system("gzip -f part"), die_once()
-            """), status=1)
-        self.assertIn("is not rotated a second time", output)
-        self.assertEqual(run("zcat", self.folder / "part.gz"), "1")
-
-    def test_a_job_restarts_whose_log_has_been_rotated_past_its_last_backup(self):
-        self.job(python("""
-            block.keep_file("log")
-            if block.restore() == 0:
-                append("log", "1"), block.checkpoint(1)
-            for step in "23":
-                os.rename("log", "log.1"), append("log", step)
-            die_once()
-            """))
-        self.assertEqual((self.text("log.1"), self.text()), ("2", "3"))
-
-    def test_a_failed_jobs_rotation_is_refused_once_another_command_has_failed_too(self):
-        code = python("""
-            block.keep_file("log"), block.restore() or (append("log", "1"), block.checkpoint(1))
-            append("log", "2"), os.rename("log", "part"), die_once()
-            """)
-        self.job(code, "--max-restarts", 0, status=137), self.job(("false",), "--resume", status=1)
-        self.assertIn("has been rotated", self.job(code, "--resume", status=1))
-        (self.folder / "part").rename(self.folder / "log")
-        self.job(code, "--resume")
-        self.assertEqual(self.text("part"), "12")
-
-    def test_outside_a_job_a_rotation_stays_unless_a_failure_has_followed(self):
-        model = python("""
-            block.keep_file("log"); step = block.restore() + 1
-            append("log", str(step)), block.checkpoint(step), append("log", ".")
-            step == 2 and block.close(), os.rename("log", f"part{step}"), block.close()
-            step in (2, 3) and os.execlp("true", "true"), step == 4 and sys.exit(1)
-            """)
-        with cluster(self.folder / "c", 5):
-            alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}", *model
-            script = '"$@" && "$@" && "$@" && ! "$@" && ! "$@"'
-            self.assertIn("has been rotated", run("sh", "-c", script, "sh", *alone, cwd=self.folder))
-        self.assertEqual([self.text(f"part{step}") for step in "1234"], ["1.", "2.", "3.", "4."])
-
-    def test_no_saved_step_is_overwritten_if_a_failed_job_goes_on_outside_one_or_the_reverse(self):
-        model = python("""
-            block.keep_file("log"); step = block.restore() or (append("log", "1"), block.checkpoint(1))
-            append("log", "2"), os.rename("log", "part"), die_once(), append("log", "3"), block.checkpoint(3)
-            """)
-        with cluster(self.folder / "c", 5):
-            alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}", *model
-            self.job(model, "--max-restarts", 0, status=137), run(*alone, cwd=self.folder)
-            self.assertEqual(self.text("part"), "12")
-            self.job(model, "--resume"), self.remove("died"), attempt(*alone, cwd=self.folder)
-            self.assertIn("has been rotated", self.job(model, "--resume", status=1))
-        self.assertEqual(self.text("part"), "32")
-
-    def test_a_log_that_a_program_has_put_away_stays_there_if_its_job_then_fails(self):
-        model = python("""
-            block.keep_file("log"); step = block.restore() + 1
-            append("log", str(step)), block.checkpoint(step), append("log", ".")
-            os.rename("log", f"part{step}")
-            """)
-        self.job(("sh", "-c", '"$@"; false', "sh", *model), status=1), self.job(model, "--resume")
-        self.assertEqual((self.text("part1"), self.text("part2")), ("1.", "2."))
-
-    def test_a_failed_jobs_folder_is_copied_while_its_rotated_log_is_empty(self):
+    def test_a_failed_jobs_folder_is_copied_while_its_log_is_empty(self):
         code = python("""
             block.keep_file("out/log")
             if block.restore() == 0:
-                append("out/log", "1"), os.rename("out/log", "out/part"), append("out/log", "")
-                block.checkpoint(1)
+                append("out/log", ""), block.checkpoint(1)
             append("out/log", "2"), die_once()
             """)
         self.job(code, "--max-restarts", 0, status=137), self.move_output(), self.job(code, "--continue")
         self.assertEqual(self.text("new/log"), "2")
-
-    def test_a_part_that_was_filed_away_before_a_repeated_rotation_stays(self):
-        self.job(python("""
-            block.keep_file("log")
-            if block.restore() == 0:
-                append("log", "1"), os.rename("log", "last"), append("log", "2"), block.checkpoint(2)
-            os.rename("last", "filed"), os.rename("log", "last"), append("log", ""), die_once()
-            """))
-        self.assertEqual((self.text("filed"), self.text("last")), ("1", "2"))
-
-    def test_an_empty_logs_rotation_that_cannot_be_taken_back_is_repeated_with_a_notice(self):
-        for rotate in "os.system('mv log part')", "os.rename('log', 'x'), os.system('mv x part')":
-            code = python(f"""
-                block.keep_file("log")
-                block.restore() or (append("log", ""), block.checkpoint(1))
-                append("log", "2"), {rotate}, die_once()
-                """)
-            self.remove("died")
-            self.assertIn("steps may come twice", self.job(code, "--fresh"))
-            self.assertEqual(self.text("part"), "2")
 
     def test_a_file_that_is_kept_after_a_checkpoint_which_is_not_committed_is_cut(self):
         self.job(ONE_STEP, ranks=1)

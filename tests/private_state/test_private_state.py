@@ -492,6 +492,12 @@ class Files(ScriptTest):
             append("log", "kept,"); block.checkpoint(5); append("log", "after,")
         """
 
+    def refused(self, code):
+        command = FDSM, "run", "-n", 1, "--size", "16M", "--dir", "c", "--resume", "--", sys.executable, "-c"
+        status, output = attempt(*command, PREAMBLE + textwrap.dedent(code), cwd=self.folder)
+        self.assertEqual(status, 1, output)
+        return output
+
     def test_old_text_stays_and_lines_before_the_first_checkpoint_do_not_double(self):
         (self.folder / "log").write_text("old,")
         code = """
@@ -513,13 +519,14 @@ class Files(ScriptTest):
         self.job(code, "--fresh", ranks=1)
         self.assertEqual(self.text(), "old," + "heading,one,two," * 2)
 
-    def test_a_file_that_was_replaced_shortened_or_removed_is_left_alone(self):
+    def test_a_file_that_was_replaced_shortened_or_removed_is_refused_until_it_is_let_go(self):
         log = self.folder / "log"
         for text in "another file, and a longer one", "ke", None:
             log.unlink(missing_ok=True)
             self.job(self.WRITE, "--fresh", ranks=1)
             log.write_text(text) if text else log.unlink()
-            self.assertIn("left as it is", self.job(self.WRITE, "--resume", ranks=1))
+            self.assertIn("fdsm let-go", self.refused(self.WRITE))
+            run(FDSM, "let-go", log), self.job(self.WRITE, "--resume", ranks=1)
             self.assertEqual(self.text() if log.exists() else None, text)
 
     def test_a_rank_that_comes_back_to_its_first_hosts_disk_cuts_no_saved_line(self):
@@ -531,6 +538,9 @@ class Files(ScriptTest):
         for host in "a", "b", "a":
             (self.folder / host).mkdir(exist_ok=True)
             (self.folder / host).rename(disk)
+            if self.folder.joinpath("c").exists():
+                self.assertIn("fdsm let-go", self.refused(code))
+                run(FDSM, "let-go", disk / "log")
             self.job(code, "--resume", ranks=1)
             disk.rename(self.folder / host)
         self.assertEqual((self.text("a/log"), self.text("b/log")), ("02", "1"))

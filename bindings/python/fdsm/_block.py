@@ -384,6 +384,14 @@ class Block:
         with raising_theirs():
             self._open.call(c.fdsm_keep_stream, text(path), self._open.flush_kept_files, None)
 
+    def keep_files(self, prefix: str | os.PathLike[str]) -> None:
+        """The same for every path that begins so, whatever is done to it. A Path drops a folder's slash."""
+        self._open.kept_files.add_prefix(text(prefix))
+        with raising_theirs():
+            self._open.kept_files.flush()
+            self._open.call(c.fdsm_keep_files, text(prefix))
+            self._open.call(c.fdsm_keep_stream, None, self._open.flush_kept_files, None)
+
     def restore(self) -> int:
         """Puts the block back to the last checkpoint and returns its step. With none, takes one as step 0."""
         self._open.protected.check()

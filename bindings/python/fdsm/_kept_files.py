@@ -42,6 +42,12 @@ def _is_output(descriptor: int) -> bool:
     return False
 
 
+def _path(descriptor: int) -> bytes:
+    with contextlib.suppress(OSError):
+        return os.readlink(b"/proc/self/fd/%d" % descriptor)
+    return b""
+
+
 def _descriptor(stream: io.IOBase) -> int:
     with contextlib.suppress(OSError, ValueError, AttributeError):
         return stream.fileno()
@@ -122,15 +128,25 @@ def _end_frame(file: Any) -> None:
 class KeptFiles:
     def __init__(self) -> None:
         self.paths: set[bytes] = set()
+        self._prefixes: tuple[bytes, ...] = ()
         self._streams: WeakSet[io.IOBase] = WeakSet()
         self._frozen = 0
         self._last_inodes: dict[_Inode | None, bytes] = {}
         self._stream_starts: WeakKeyDictionary[io.IOBase, int] = WeakKeyDictionary()
 
+    def add_prefix(self, prefix: bytes) -> None:
+        folder, name = os.path.split(prefix)
+        if name in (b".", b".."):
+            folder, name = prefix, b""
+        self._prefixes = tuple({*self._prefixes, os.path.join(os.path.realpath(folder), name)})
+
     def flush(self) -> None:
         """Finds the file objects that are open on any file, however the program came by them."""
         inodes = self._last_inodes | {_inode(path): path for path in list(self.paths)}
         descriptors = list(map(int, os.listdir("/proc/self/fd")))
+        if self._prefixes:
+            named = zip(descriptors, map(_path, descriptors))
+            inodes |= {_inode(fd): path for fd, path in named if path.startswith(self._prefixes)}
         paths = {fd: inodes[inode] for fd in descriptors if (inode := _inode(fd)) and inode in inodes}
         self._last_inodes = {_inode(fd): path for fd, path in paths.items()}  # One may be rotated.
         others = set(filter(_is_output, descriptors))

@@ -90,6 +90,7 @@ _SIGNATURES: dict[str, tuple[type | None, list[type]]] = {
     "protect_new": (c_int, [c_void_p, c_char_p, c_void_p, c_size_t, c_char_p]),
     "protect_as": (c_int, [c_void_p, c_char_p, c_void_p, c_size_t, c_char_p]),
     "protect": (c_int, [c_void_p, c_char_p, c_void_p, c_size_t]),
+    "keep_files": (c_int, [c_void_p, c_char_p]),
     "keep_stream": (c_int, [c_void_p, c_char_p, Callback, c_void_p]),
     "note_repeatable": (c_int, [c_void_p, Callback, c_void_p]),
     "allreduce": (c_int, [c_void_p, c_void_p, c_size_t, c_int, c_int]),

@@ -202,10 +202,10 @@ ssize_t read(int fd, void* buffer, size_t bytes) {
 
 ssize_t write(int fd, const void* buffer, size_t bytes) {
   return pass({Way::out, fd}, buffer, bytes, [&](void* piece, size_t length, off_t) {
-    KeptPath* const kept = KeptPath::appended_through(fd);
+    Appender* const appender = KeptPath::appender_of(fd);
     return KeptPath::finish_write(
         fd, std::array{iovec{piece, length}}, -1,
-        kept != nullptr ? kept->appender.write(piece, length) : next_write(fd, piece, length));
+        appender != nullptr ? appender->write(piece, length) : next_write(fd, piece, length));
   });
 }
 

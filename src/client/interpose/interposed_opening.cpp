@@ -13,6 +13,7 @@
 #include <cstring>
 
 #include "client/interpose/interposed.h"
+#include "client/output/renames.h"
 #include "job/opened_files.h"
 
 namespace fdsm::opening {
@@ -87,6 +88,7 @@ bool is_followed(int descriptor) { return descriptor >= 0 && descriptor < std::s
 
 int opened(int descriptor, int folder, const char* name, int flags) {
   if ((flags & (O_PATH | O_DIRECTORY)) != 0) return descriptor;
+  if ((flags & O_CREAT) != 0 && descriptor >= 0) renames::note_opening(descriptor);
   if (has_fortran && is_followed(descriptor)) {
     const bool either = (flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR;
     found_as[descriptor] = either ? state_of(descriptor) : 0;
@@ -98,6 +100,7 @@ int opened(int descriptor, int folder, const char* name, int flags) {
 
 FILE* opened(FILE* file, const char* name, std::string_view mode) {
   const bool reads = mode.starts_with('r') && mode.find('+') == std::string_view::npos;
+  if (file != nullptr && !reads) renames::note_opening(::fileno_unlocked(file));
   if (file != nullptr)
     report(0, reads ? FileUse::read : FileUse::written, AT_FDCWD, name, ::fileno_unlocked(file));
   return file;

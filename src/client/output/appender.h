@@ -22,7 +22,11 @@ class Appender {
   /// The unit takes `end` for the file's end.
   void follow(int descriptor, off_t end);
   void stop() { descriptor_ = -1; }
-  [[nodiscard]] bool is_idle() const { return descriptor_ < 0; }
+  /// For a follow() that is to come. False unless it is idle.
+  [[nodiscard]] bool take() {
+    int idle = -1;
+    return descriptor_.compare_exchange_strong(idle, -2);
+  }
   [[nodiscard]] bool follows(int descriptor) const;
 
   // As the system calls.

@@ -12,18 +12,6 @@
 
 namespace fdsm {
 
-std::filesystem::path beside(const std::filesystem::path& path, const char* ending) {
-  return path.parent_path() / ("." + path.filename().string() + ending);
-}
-
-PathRoom room_beside(std::string_view path, const char* ending) {
-  const int folder = static_cast<int>(path.rfind('/')) + 1;
-  PathRoom room{};
-  std::ignore = std::snprintf(room.data(), room.size(), "%.*s.%.*s%s", folder, path.data(),
-                              static_cast<int>(path.size()) - folder, &path[folder], ending);
-  return room;
-}
-
 std::string_view path_behind(int descriptor, PathRoom& room) {
   std::array<char, 40> link{};
   std::ignore = std::snprintf(link.data(), link.size(), "/proc/thread-self/fd/%d", descriptor);

@@ -10,18 +10,17 @@
 #include <optional>
 #include <string>
 
+#include "system/hidden_files.h"
+
 namespace fdsm {
 
-/// The hidden file with that ending.
-[[nodiscard]] std::filesystem::path beside(const std::filesystem::path& path, const char* ending);
 /// Empty, or all zeros, if the descriptor is closed.
 [[nodiscard]] std::filesystem::path path_behind(int descriptor);
 [[nodiscard]] struct stat status_behind(int descriptor);
 [[nodiscard]] std::uint64_t length_of(int descriptor);
 
-// These three allocate nothing.
+// These two allocate nothing.
 using PathRoom = std::array<char, PATH_MAX>;
-[[nodiscard]] PathRoom room_beside(std::string_view path, const char* ending);
 [[nodiscard]] std::string_view path_behind(int descriptor, PathRoom& room);
 [[nodiscard]] std::uint64_t digest_of_path(std::string_view path);
 

@@ -39,9 +39,13 @@ int held_for(const struct stat& file, int access) {
 
 }  // namespace
 
+bool AppendedFile::holds(int descriptor) {
+  return find_held([&](int held) { return held == descriptor; }) >= 0;
+}
+
 AppendedFile::~AppendedFile() {
   if (!fd_) return;
-  if (find_held([&](int descriptor) { return descriptor == fd_.get(); }) < 0) {
+  if (!holds(fd_.get())) {
     flock any{};
     any.l_type = F_WRLCK;
     if (::fcntl(fd_.get(), F_OFD_GETLK, &any) != 0 || any.l_type == F_UNLCK) return;
@@ -68,14 +72,6 @@ Result<AppendedFile> AppendedFile::open(const std::filesystem::path& path, int a
   FDSM_TRY(digest);
   file.end_ = {length, *digest, status.st_ino};
   return file;
-}
-
-Result<> AppendedFile::reopen() {
-  auto now = open(name_, O_RDONLY);
-  FDSM_TRY(now);
-  std::swap(fd_, now->fd_);
-  end_ = now->end_;
-  return {};
 }
 
 Result<std::string> AppendedFile::read(std::uint64_t from, std::uint64_t bytes) const {

@@ -14,8 +14,7 @@ struct FileEnd {
   std::uint64_t digest = 0;  ///< Of the first and the last bytes.
   std::uint64_t inode = 0;
 
-  /// In a checkpoint, that of its rotations takes the place of the field by which the file is not known.
-  [[nodiscard]] std::uint64_t& mark() { return length == 0 ? digest : inode; }
+  bool operator==(const FileEnd&) const = default;
 };
 
 class AppendedFile {
@@ -27,8 +26,9 @@ class AppendedFile {
   /// The process keeps its locks on the file.
   ~AppendedFile();
 
-  /// For reading, whatever has its name by now.
-  [[nodiscard]] Result<> reopen();
+  /// Whether that descriptor is one that stays open for the sake of those.
+  [[nodiscard]] static bool holds(int descriptor);
+
   /// As it was when it was opened.
   [[nodiscard]] const FileEnd& end() const { return end_; }
   /// A copy counts, unless the file was empty.

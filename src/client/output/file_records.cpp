@@ -88,14 +88,17 @@ FileRecords::Found FileRecords::of_file(const std::string& key, std::uint64_t fi
   });
 }
 
+FileRecords::Found FileRecords::of_name(std::string_view name, std::uint32_t rank) const {
+  return find(rank, [&, id = new_file_id(name)](std::string_view key, const FileRecord& record) {
+    // After a chdir, the name may stand for another file.
+    const auto is_in_place = [&](const KeptPath& kept) { return file_key(kept.label()) == key; };
+    return ((record.file_id ^ id) & name_bits) == 0 && KeptPath::find(is_in_place) == nullptr;
+  });
+}
+
 FileRecords::Found FileRecords::of_moved_file(const std::filesystem::path& path, std::string_view name,
                                               const AppendedFile& file, std::uint32_t rank) const {
-  const Found namesakes =
-      find(rank, [&, id = new_file_id(name)](std::string_view key, const FileRecord& record) {
-        // After a chdir, the name may stand for another file.
-        const auto is_in_place = [&](const KeptPath& kept) { return file_key(kept.path()) == key; };
-        return ((record.file_id ^ id) & name_bits) == 0 && KeptPath::find(is_in_place) == nullptr;
-      });
+  const Found namesakes = of_name(name, rank);
   ARRAYS_TRY(namesakes);
   for (const FileRecord& record : *namesakes) {
     const Result<bool> fits =

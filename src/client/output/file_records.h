@@ -41,6 +41,8 @@ class FileRecords {
   /// `file_id` finds those under other keys: a folder may be moved, or have another path on another host.
   [[nodiscard]] Found of_file(const std::string& key, std::uint64_t file_id,
                               std::optional<std::uint32_t> only_rank) const;
+  /// That rank's, of whatever it has kept by that name in a place where it keeps nothing now.
+  [[nodiscard]] Found of_name(std::string_view name, std::uint32_t rank) const;
   /// For one that has lost both its path and its note. It is known by its name and its bytes.
   [[nodiscard]] Found of_moved_file(const std::filesystem::path& path, std::string_view name,
                                     const AppendedFile& file, std::uint32_t rank) const;

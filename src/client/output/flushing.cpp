@@ -13,6 +13,7 @@
 #include "client/guard/thread_list.h"
 #include "client/interpose/loaded_object.h"
 #include "client/output/cxx_files.h"
+#include "client/output/file_bytes.h"
 #include "client/output/gates.h"
 #include "client/output/kept_paths.h"
 #include "client/output/rewritten_files.h"
@@ -196,7 +197,10 @@ Result<> return_to_end(KeptPath& file) {
   for (const int descriptor : *writers) {
     const MovedDescriptor moved{descriptor, !file.check()};
     shut != nullptr ? shut->moved_descriptors.push_back(moved) : reset_c_files(moved);
-    ::lseek(descriptor, 0, SEEK_END);
+    // Under a prefix, one that is within its file may be rewriting that.
+    if (!file.is_prefix() || (::fcntl(descriptor, F_GETFL) & O_APPEND) != 0 ||
+        std::cmp_greater(::lseek(descriptor, 0, SEEK_CUR), length_of(descriptor)))
+      ::lseek(descriptor, 0, SEEK_END);
   }
   for (const Runtime runtime : runtimes_of(fortran)) FDSM_TRY(reset_fortran_units(runtime, file));
   return {};

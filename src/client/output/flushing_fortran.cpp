@@ -133,11 +133,13 @@ Result<> reset_fortran_units(Runtime runtime, KeptPath& file) {
   for_each_unit(fortran, *descriptors, [&](const FortranUnit& unit) {
     if (KeptPath::of(unit.descriptor) != &file || (::fcntl(unit.descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY)
       return;
-    const off_t end = ::lseek(unit.descriptor, 0, SEEK_CUR);
-    const bool appends = file.appender.follows(unit.descriptor);
-    if (appends) file.appender.follow(unit.descriptor, end);
-    if (appends || unit.descriptor <= STDERR_FILENO || unit.stream->place > end) unit.move_to(end);
-    unit.stream->descriptor_place = unit.stream->file_length = end;
+    const auto end = static_cast<off_t>(length_of(unit.descriptor));
+    Appender* const appender = KeptPath::appender_of(unit.descriptor);
+    if (appender != nullptr) appender->follow(unit.descriptor, end);
+    if (appender != nullptr || unit.descriptor <= STDERR_FILENO || unit.stream->place > end)
+      unit.move_to(end);
+    unit.stream->descriptor_place = ::lseek(unit.descriptor, 0, SEEK_CUR);
+    unit.stream->file_length = end;
   });
   return {};
 }

@@ -155,14 +155,14 @@ int open_file(const char* path, int flags, mode_t mode) {
 }
 
 int close_file(int descriptor) {
-  if (KeptPath* const kept = KeptPath::appended_through(descriptor)) kept->appender.stop();
+  if (Appender* const appender = KeptPath::appender_of(descriptor)) appender->stop();
   return plain_close.load()(descriptor);
 }
 
 int truncate_file(int descriptor, off_t length) {
-  KeptPath* const kept = KeptPath::appended_through(descriptor);
-  if (kept == nullptr) return plain_truncate.load()(descriptor, length);
-  return static_cast<int>(KeptPath::note_write(descriptor, kept->appender.truncate(length, plain_truncate)));
+  Appender* const appender = KeptPath::appender_of(descriptor);
+  if (appender == nullptr) return plain_truncate.load()(descriptor, length);
+  return static_cast<int>(KeptPath::note_write(descriptor, appender->truncate(length, plain_truncate)));
 }
 
 template <class Function>
@@ -253,13 +253,14 @@ bool FortranRuntime::flush_open_record(const FortranUnit& unit) const {
 void FortranRuntime::follow_appends(const FortranUnit& unit) const {
   // Other processes share a standard stream's offset, and the runtime never seeks there.
   KeptPath* const kept = unit.descriptor > STDERR_FILENO ? KeptPath::of(unit.descriptor) : nullptr;
-  if (kept == nullptr || !kept->appender.is_idle()) return;
+  if (kept == nullptr || KeptPath::appender_of(unit.descriptor) != nullptr) return;
   Inquiry inquiry{.given = Inquiry::iostat | Inquiry::asks_position, .unit = unit.number};
   ask(inquiry);
-  if (inquiry.position != std::array{'A', 'P'}) return;
+  Appender* const appender = inquiry.position == std::array{'A', 'P'} ? kept->idle_appender() : nullptr;
+  if (appender == nullptr) return;
   // One with no buffer is where its descriptor is.
-  kept->appender.follow(unit.descriptor,
-                        std::max(unit.stream->file_length, ::lseek(unit.descriptor, 0, SEEK_CUR)));
+  appender->follow(unit.descriptor,
+                   std::max(unit.stream->file_length, ::lseek(unit.descriptor, 0, SEEK_CUR)));
 }
 
 }  // namespace fdsm::flushing

@@ -1,77 +1,48 @@
 // A file that the program appends to, and that a restore cuts back. See docs/output.md.
-//
-// Each rank that keeps it records its end in each checkpoint. The rest is in its FileNote.
 #pragma once
 
-#include <filesystem>
-
-#include "client/output/file_end.h"
-#include "client/output/file_note.h"
-#include "client/output/kept_paths.h"
-#include "client/reserve/rank_store.h"
-#include "record/record.h"
+#include "client/output/kept.h"
 
 namespace fdsm {
 
-class KeptFile {
+class KeptFile : public Kept {
  public:
   /// Changes nothing. The file need not exist yet.
-  [[nodiscard]] static arrays::Checked<KeptFile> at(const char* path);
+  [[nodiscard]] static arrays::Checked<std::unique_ptr<Kept>> at(const char* path);
 
-  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
-  [[nodiscard]] RankStore::Wish wish() const;
-
-  /// For a rank, before its restore. Cuts what an attempt wrote that failed before the job's first.
-  [[nodiscard]] arrays::Checked<void> begin_attempt(Attachment& self, const job::JobRecord& job);
-  /// Cuts the file, unless another rank has done so for this restore. Flush the process's output first.
-  [[nodiscard]] arrays::Checked<void> put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job,
-                                               std::uint64_t restored_step);
-  /// Syncs it, and records its end. Likewise, and make room for wish().
-  [[nodiscard]] arrays::Checked<void> take(Attachment& self, RankStore& store, std::uint64_t step);
-  void let_go() const { kept_->let_go(); }
+  arrays::Checked<void> begin_attempt(Attachment& self, const job::JobRecord& job) override;
+  arrays::Checked<void> put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job) override;
+  arrays::Checked<void> take(Attachment& self, RankStore& store, std::uint64_t step) override;
 
  private:
-  /// What has become of the steps since the file's last restore.
-  enum class Past : std::uint8_t {
-    ended,    ///< Their program or job has ended well, and may have put the file away.
-    stopped,  ///< As `failed`, but its user has had the file since.
-    failed,
-    detached,  ///< The job record does not tell. Their program has detached, and then has not called `exit`.
-    unknown,
-  };
-  /// What a restore has done about rotations since the checkpoint.
-  enum class Rotation : std::uint8_t { none, taken_back, left, refused };
+  KeptFile(KeptPath& kept, std::string name) : Kept(kept, std::move(name), kept.path()), path_(kept.path()) {}
 
-  KeptFile(KeptPath& kept, std::string name);
-
-  /// Leaves it so that a new writer can go on from there. Says whether that has changed it.
+  /// Leaves it so that a new writer can go on from there, or removes it. Says whether that has changed it.
   /// `in_doubt` means that the rest may not be of steps that will be repeated, and so must be set aside.
-  [[nodiscard]] Result<bool> cut(const AppendedFile& file, std::uint64_t length, bool in_doubt) const;
-  /// The same for one of which nothing is to go. Returns its end.
-  [[nodiscard]] Result<FileEnd> adopt(const AppendedFile& file) const;
-  [[nodiscard]] Past past_of(const FileNote& note, const Attachment& self, const job::JobRecord& job) const;
-  /// For a file that had that end and mark at the checkpoint.
-  [[nodiscard]] Result<Rotation> settle_rotations(AppendedFile& file, const FileEnd& end, std::uint64_t mark,
-                                                  StandingRotation::Origin origin, Past past,
-                                                  bool in_doubt) const;
-  /// Gives it the text of that file, which it was before a rotation.
-  [[nodiscard]] Result<> bring_back(const std::filesystem::path& rotated, bool in_doubt) const;
+  [[nodiscard]] Result<bool> cut(const AppendedFile& file, const FileEnd& end, bool in_doubt) const;
+  /// Makes the file as it is the note's first end.
+  [[nodiscard]] Result<> adopt(const AppendedFile& file, FileNote& note) const;
+  /// The same, and the checkpoint's records of it no longer count.
+  [[nodiscard]] Result<> begin_anew(const AppendedFile& file, FileNote& note, std::uint64_t step) const;
+  [[nodiscard]] arrays::Checked<void> settle(Attachment& self, Reserve& reserve, const job::JobRecord& job,
+                                             NoteVisit& visit, bool same_run) const;
+  /// Whether the file that had that end_of() still has its name and its text.
+  [[nodiscard]] Result<bool> has_only_grown(const AppendedFile& file, const FileEnd& end) const;
+  [[nodiscard]] FileEnd end_of(const AppendedFile& file) const;
+  [[nodiscard]] bool is_as_left(const AppendedFile& file, const Leave& leave) const;
+  [[nodiscard]] arrays::Checked<void> stop_for_rotation(Attachment& self, job::JobRecord& job) const;
   /// What a compressor of this process has written, and will not write again.
   [[nodiscard]] Result<std::string> own_gzip_header(const AppendedFile& file) const;
   [[nodiscard]] Result<> check_no_relay(std::uint64_t length);
   [[nodiscard]] Result<> check_frames(const AppendedFile& file);
-  [[nodiscard]] Result<> claim(const Attachment& self, std::uint64_t work);
 
-  KeptPath* kept_;
-  std::filesystem::path path_;
-  std::string name_;        ///< As the program gave it.
-  std::string key_;         ///< In the store. No variable can have it.
+  const std::filesystem::path& path_;
   std::uint64_t work_ = 0;  ///< These two are the note's, once it has been read.
   std::uint64_t file_id_ = 0;
   /// How long it was when relays were first looked for. They are once more when it has grown.
   std::optional<std::uint64_t> length_at_look_;
-  FileEnd whole_frames_;  ///< As far as they have been read.
-  bool is_claimed_ = false;
+  FileEnd whole_frames_;           ///< As far as they have been read.
+  FileEnd last_end_;               ///< At the last checkpoint or restore.
   std::uint64_t named_inode_ = 0;  ///< The one whose name has been synced.
 };
 

@@ -5,28 +5,42 @@
 #include <cstdio>
 
 #include "client/connection/process.h"
+#include "client/output/file_bytes.h"
 #include "client/output/flushing.h"
-#include "client/output/move_list.h"
 
 namespace fdsm {
 namespace {
 
 /// A child of fork answers for the files only once it has kept one itself.
 constinit std::atomic<pid_t> keeper{0};
+/// Under a prefix. Further Fortran units write where their runtime says.
+constexpr std::size_t most_appenders = 64;
 
 }  // namespace
 
 // Registered as the library is loaded, so that it runs after the program's destructors, and its runtimes'.
 const int KeptPath::hears_exit = ::on_exit(check_exit, nullptr);
 
-KeptPath& KeptPath::add(const std::filesystem::path& path, std::uint64_t length) {
+KeptPath::KeptPath(std::filesystem::path path, std::optional<std::uint64_t> length)
+    : first_own_byte(length.value_or(0)),
+      path_(std::move(path)),
+      is_prefix_(!length),
+      appenders_(is_prefix_ ? most_appenders : 1) {
+  const std::filesystem::path named = path_.has_filename() ? path_ : path_.parent_path();
+  folder_ = named.parent_path();
+  mark_ = beside(named, ".fdsm-renamed");
+  witness_ = beside(named, ".fdsm-first");
+  undone_ = beside(named, ".fdsm-undone");
+}
+
+KeptPath& KeptPath::add(const std::filesystem::path& path, std::optional<std::uint64_t> length) {
   keeper = ::getpid();
   std::unique_ptr<KeptPath> added{new KeptPath{path, length}};
   for (added->older_ = newest;;) {
-    if (KeptPath* known = find([&](const KeptPath& kept) { return kept.path_ == path; })) {
-      known->is_let_go_ = false;
-      return *known;
-    }
+    const auto is_same = [&](const KeptPath& kept) {
+      return kept.path_ == path && kept.is_prefix_ == !length;
+    };
+    if (KeptPath* known = find(is_same)) return *known;
     if (newest.compare_exchange_weak(added->older_, added.get())) return *added.release();
   }
 }
@@ -39,11 +53,81 @@ KeptPath& KeptPath::add(const std::filesystem::path& path, std::uint64_t length)
   std::array<char, PATH_MAX + 1> target{};
   std::ignore = ::readlink(link.data(), target.data(), PATH_MAX);
   errno = before;
-  return find([&](const KeptPath& kept) { return kept.path_.native() == target.data(); });
+  return keeper_of(target.data());
 }
 
-KeptPath* KeptPath::appended_through(int descriptor) {
-  return find([&](const KeptPath& kept) { return kept.appender.follows(descriptor); });
+KeptPath* KeptPath::keeper_of(std::string_view path) {
+  KeptPath* widest = nullptr;
+  for (KeptPath* kept = newest; kept != nullptr; kept = kept->older_) {
+    const bool is_wider = widest == nullptr || (kept->is_prefix_ && kept->covers(widest->path_.native()));
+    if (is_wider && kept->covers(path)) widest = kept;
+  }
+  return widest;
+}
+
+bool KeptPath::covers(std::string_view path) const {
+  const std::string_view own = path_.native();
+  if (!is_prefix_) return path == own;
+  if (!path.starts_with(own)) return own.ends_with('/') && path == own.substr(0, own.size() - 1);
+  return !is_hidden(path.substr(path.rfind('/') + 1));
+}
+
+Appender* KeptPath::appender_of(int descriptor) {
+  for (KeptPath* kept = newest; kept != nullptr; kept = kept->older_) {
+    for (Appender& appender : kept->appenders_) {
+      if (appender.follows(descriptor)) return &appender;
+    }
+  }
+  return nullptr;
+}
+
+Appender* KeptPath::idle_appender() {
+  const auto found = std::ranges::find_if(appenders_, &Appender::take);
+  return found != appenders_.end() ? &*found : nullptr;
+}
+
+std::filesystem::path KeptPath::next_aside() const {
+  for (std::uint64_t number = 1;; ++number) {
+    if (std::error_code missing; !std::filesystem::exists(undone_ / std::to_string(number), missing))
+      return undone_ / std::to_string(number);
+  }
+}
+
+Result<std::filesystem::path> KeptPath::room_in(const std::filesystem::path& aside,
+                                                const std::string& name) const {
+  FDSM_TRY(make_private_folder(undone_));
+  return make_private_folder((aside / name).parent_path()).map([&] { return aside / name; });
+}
+
+Result<> KeptPath::reopen_displaced() {
+  const auto descriptors = flushing::open_descriptors();
+  FDSM_TRY(descriptors);
+  for (const int descriptor : *descriptors) {
+    const struct stat old = status_behind(descriptor);
+    if (!S_ISREG(old.st_mode) || old.st_nlink == 0 || AppendedFile::holds(descriptor)) continue;
+    // Another host still has the old name for it, perhaps with a remark.
+    std::string path = path_behind(descriptor);
+    if (constexpr std::string_view remark = " (deleted)"; path.ends_with(remark))
+      path.resize(path.size() - remark.size());
+    if (path.starts_with(undone_.native() + "/"))
+      path = folder_ / path.substr(path.find('/', undone_.native().size() + 1) + 1);
+    struct statx now{};
+    ::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_INO, &now);
+    const int flags = ::fcntl(descriptor, F_GETFL) & (O_ACCMODE | O_APPEND | O_SYNC | O_PATH);
+    if (!covers(path) || now.stx_ino == old.st_ino || ((flags & O_ACCMODE) == O_RDONLY && now.stx_ino == 0))
+      continue;
+    std::error_code ignored;
+    std::filesystem::create_directories(std::filesystem::path{path}.parent_path(), ignored);
+    const Fd file{::open(path.c_str(), flags | O_CREAT | O_CLOEXEC, old.st_mode & ACCESSPERMS)};
+    const off_t place = ::lseek(descriptor, 0, SEEK_CUR);
+    const bool adds = (flags & O_ACCMODE) != O_RDONLY && place >= old.st_size;
+    adds ? ::lseek(file.get(), 0, SEEK_END) : ::lseek(file.get(), place, SEEK_SET);
+    Appender* const appender = appender_of(descriptor);
+    if (::dup3(file.get(), descriptor, ::fcntl(descriptor, F_GETFD) == FD_CLOEXEC ? O_CLOEXEC : 0) < 0)
+      return fail_errno("cannot open " + path + " again");
+    if (appender != nullptr) appender->follow(descriptor, old.st_size);
+  }
+  return {};
 }
 
 ssize_t KeptPath::note_write(int descriptor, ssize_t count) {
@@ -94,7 +178,7 @@ Result<> KeptPath::sync(const AppendedFile& file) {
 Result<> KeptPath::sync_all() {
   Result<> result;
   for (KeptPath* kept = newest; kept != nullptr; kept = kept->older_) {
-    const auto file = AppendedFile::open(kept->path_, O_RDONLY);
+    const auto file = AppendedFile::open(kept->is_prefix_ ? "" : kept->path_, O_RDONLY);
     if (Result<> whole = file ? kept->sync(*file) : kept->check(); result) result = std::move(whole);
   }
   return result;
@@ -107,22 +191,10 @@ Result<> KeptPath::finish_all() {
   return sync_all();
 }
 
-void KeptPath::note_end(Move::Sequel end) const {
-  if (has_worked && keeper == ::getpid()) std::ignore = MoveList{path_.native()}.note(end);
-}
-
-void KeptPath::let_go() {
-  is_let_go_ = true;
-  note_end(Move::Sequel::detach);
-}
-
 void KeptPath::check_exit(int status, void* /*nothing*/) {
   if (keeper != ::getpid()) return;
   if (status == 0) std::ignore = flushing::flush_c_files();
   const Result<> whole = status == 0 ? sync_all() : Result<>{};
-  using enum Move::Sequel;
-  for (const KeptPath* kept = newest; kept != nullptr; kept = kept->older_)
-    kept->note_end(status == 0 && whole ? good_exit : kept->is_let_go_ ? failure_after_detach : unknown);
   if (whole) return;
   say("this process fails: ", whole.error().message);
   ::_exit(EXIT_FAILURE);

@@ -4,8 +4,8 @@
 #include <mutex>
 
 #include "client/mapping.h"
+#include "client/output/renames.h"
 #include "client/output/rewritten_files.h"
-#include "client/output/rotations.h"
 #include "client/output/unseen_failures.h"
 #include "job/participant.h"
 
@@ -76,7 +76,7 @@ Result<> begin(const NodeLink& link) {
   state.keeps_file = true;
   if (sees_new_threads) {
     watch_unseen_failures();
-    rotations::watch();
+    renames::watch();
   }
   return begin_with(link, sees_new_threads);
 }

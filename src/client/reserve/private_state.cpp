@@ -22,15 +22,9 @@ int refuse_unrestored() {
       "fdsm_restore has failed to put back this process's variables and files, and must succeed first");
 }
 
-Checked<job::JobRecord> read_job(Attachment& self) {
-  auto job = job::read_record(*self.link);
-  if (!job) return arrays::refuse(last_error(), raw(job.error()));
-  return *job;
-}
-
-Checked<void> make_room(RankStore& store, std::span<const KeptFile> files) {
+Checked<void> make_room(RankStore& store, std::span<const std::unique_ptr<Kept>> files) {
   std::vector<RankStore::Wish> wishes;
-  std::ranges::transform(files, std::back_inserter(wishes), &KeptFile::wish);
+  std::ranges::transform(files, std::back_inserter(wishes), &Kept::wish);
   return store.make_room(wishes);
 }
 
@@ -91,7 +85,7 @@ int PrivateState::protect(Attachment& self, const std::string& name, const Varia
   if (void* base = nullptr; Mapping::current() == nullptr) (void)fdsm_map(&self, &base);
   if (stage_ != Stage::restored) return variables_.add_early(name, variable), FDSM_OK;
   const int code = with_store(self, [&](RankStore& store) -> Checked<void> {
-    const auto job = read_job(self);
+    const auto job = Kept::read_job(self);
     ARRAYS_TRY(job);
     if (!refusals_) {
       const auto read = NameRefusals::read(*self.link);
@@ -120,15 +114,14 @@ int PrivateState::end(Attachment& self, const std::string& name) {
   return with_store(self, [&](RankStore& store) { return variables_.end(store, name); });
 }
 
-int PrivateState::put_files_back(Attachment& self, std::span<KeptFile> files) {
+int PrivateState::put_files_back(Attachment& self, std::span<const std::unique_ptr<Kept>> files) {
   if (files.empty()) return FDSM_OK;
   return with_store(self, [&](RankStore& store) -> Checked<void> {
-    const auto job = read_job(self);
+    const auto job = Kept::read_job(self);
     ARRAYS_TRY(job);
     ARRAYS_TRY(make_room(store, files));
     ARRAYS_TRY(store.write_table());  // The files read it from the block, with its marks.
-    for (KeptFile& file : files)
-      ARRAYS_TRY(file.put_back(self, store.reserve(), *job, past_.restored_step.value_or(job->step)));
+    for (const auto& file : files) ARRAYS_TRY(file->put_back(self, store.reserve(), *job));
     return {};
   });
 }
@@ -138,11 +131,15 @@ bool PrivateState::keeps_files() {
   return !files_.empty();
 }
 
-int PrivateState::keep_file(Attachment& self, KeptFile file) {
+int PrivateState::keep_file(Attachment& self, std::unique_ptr<Kept> file) {
   const std::lock_guard lock{mutex_};
-  if (const auto kept = handles_of_files_.find(file.path()); kept != handles_of_files_.end())
-    return kept->second.insert(&self), FDSM_OK;
-  if (const int code = tell_node(self, file.path()); code != FDSM_OK) return code;
+  for (const auto& kept : files_) {
+    if (kept->includes(*file)) return handles_of_files_[kept.get()].insert(&self), FDSM_OK;
+    if (file->includes(*kept))
+      return fail(Outcome::invalid,
+                  "keep " + file->label() + " before " + kept->label() + ", which it includes");
+  }
+  if (const int code = tell_node(self, file->label()); code != FDSM_OK) return code;
   if (const Result<> ready = writer_guard::begin(*self.link).and_then(flushing::flush_streams); !ready)
     return fail(Outcome::invalid, ready.error().message);
   if (stage_ == Stage::restored) {
@@ -150,10 +147,10 @@ int PrivateState::keep_file(Attachment& self, KeptFile file) {
   } else if (stage_ == Stage::registering && self.place->in_job) {
     const auto whole = Caller::Whole::to_the_end(*self.link);
     const auto begun =
-        read_job(self).and_then([&](const auto& job) { return file.begin_attempt(self, job); });
+        Kept::read_job(self).and_then([&](const auto& job) { return file->begin_attempt(self, job); });
     if (!begun) return arrays::report(begun.error());
   }
-  handles_of_files_[file.path()] = {&self};
+  handles_of_files_[file.get()] = {&self};
   files_.push_back(std::move(file));
   return FDSM_OK;
 }
@@ -163,13 +160,9 @@ void PrivateState::forget(const Attachment& handle) {
   Listing::visit_all([&](Attachment& other) { is_last = is_last && &other.private_state != this; });
   const std::lock_guard lock{mutex_};
   variables_.forget(handle);
-  for (auto& [path, handles] : handles_of_files_) handles.erase(&handle);
+  for (auto& [file, handles] : handles_of_files_) handles.erase(&handle);
   std::erase_if(handles_of_files_, [](const auto& kept) { return kept.second.empty(); });
-  const auto is_unkept = [&](const KeptFile& file) { return !handles_of_files_.contains(file.path()); };
-  for (const KeptFile& file : files_) {
-    if (is_unkept(file)) file.let_go();
-  }
-  std::erase_if(files_, is_unkept);
+  std::erase_if(files_, [&](const auto& file) { return !handles_of_files_.contains(file.get()); });
   // A rank's process lives for one attempt, so its restore outlasts its handles.
   if (!is_last || past_.as_rank) return;
   stage_ = Stage::registering;
@@ -221,7 +214,7 @@ int PrivateState::await_keepers(Attachment& self) {
   const std::lock_guard lock{mutex_};
   const Caller::Whole whole{*self.link, self.timeout()};
   std::set<std::string> without_room = variables_.names();
-  for (const KeptFile& file : files_) without_room.emplace(file.wish().name);
+  for (const auto& file : files_) without_room.emplace(file->wish().name);
   const auto ready = Reserve::open(self).and_then([&](Reserve reserve) -> Checked<void> {
     const auto store = RankStore::open(reserve, static_cast<std::uint32_t>(self.place->rank));
     ARRAYS_TRY(store);
@@ -252,7 +245,7 @@ int PrivateState::take(Attachment& self, std::uint64_t step, Taken& taken) {
       ARRAYS_TRY(store.carry_all_but(variables_.names(), step));
     }
     ARRAYS_TRY(make_room(store, files_));
-    for (KeptFile& file : files_) ARRAYS_TRY(file.take(self, store, step));
+    for (const auto& file : files_) ARRAYS_TRY(file->take(self, store, step));
     return variables_.take(store, step);
   });
 }
@@ -304,7 +297,8 @@ int PrivateState::put_all_back(Attachment& self, std::uint64_t step) {
   const std::lock_guard lock{mutex_};
   note_restore(self, step);
   const auto put_variables_back = [&](RankStore& store) {
-    return read_job(self).and_then([&](const auto& job) { return variables_.put_all_back(store, job); });
+    return Kept::read_job(self).and_then(
+        [&](const auto& job) { return variables_.put_all_back(store, job); });
   };
   int code = variables_.empty() ? FDSM_OK : with_store(self, put_variables_back);
   if (code == FDSM_OK) code = put_files_back(self, files_);

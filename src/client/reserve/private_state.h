@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "channel/handshake.h"
-#include "client/output/kept_file.h"
+#include "client/output/kept.h"
 #include "client/reserve/variables.h"
 
 namespace fdsm {
@@ -21,7 +21,7 @@ class PrivateState {
   [[nodiscard]] int protect(Attachment& self, const std::string& name, const Variables::Given& variable);
   void expect(const std::string& name);
   [[nodiscard]] int release(Attachment& self, const std::string& name);
-  [[nodiscard]] int keep_file(Attachment& self, KeptFile file);
+  [[nodiscard]] int keep_file(Attachment& self, std::unique_ptr<Kept> file);
   [[nodiscard]] bool keeps_files();
   /// What was given through a handle ends with it. Call this once it is no longer listed.
   void forget(const Attachment& handle);
@@ -72,7 +72,7 @@ class PrivateState {
   [[nodiscard]] int check_none_in_doubt(Attachment& self);
   [[nodiscard]] int end(Attachment& self, const std::string& name);
   [[nodiscard]] int with_store(Attachment& self, const Use& use);
-  [[nodiscard]] int put_files_back(Attachment& self, std::span<KeptFile> files);
+  [[nodiscard]] int put_files_back(Attachment& self, std::span<const std::unique_ptr<Kept>> files);
   /// Only a restore shows that these steps follow the ones at which the table's values were taken.
   [[nodiscard]] bool carries() const { return past_.has_met_reserve && past_.restored_step; }
   [[nodiscard]] bool may_touch_block() const {
@@ -90,8 +90,8 @@ class PrivateState {
   Past past_;
   Variables variables_;
   std::optional<NameRefusals> refusals_;  ///< Read once, since only those of earlier runs count.
-  std::vector<KeptFile> files_;
-  std::map<std::filesystem::path, std::set<const Attachment*>> handles_of_files_;
+  std::vector<std::unique_ptr<Kept>> files_;
+  std::map<const Kept*, std::set<const Attachment*>> handles_of_files_;
 };
 
 }  // namespace fdsm

@@ -45,6 +45,7 @@ Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, const RankInpu
                   .ignored_signal = program_.stop_on,
                   .cores = cores,
                   .patient = patient};
+  command.environment.push_back("FDSM_ARCHIVE=" + program_.archive);
   std::ranges::copy(input.environment, std::back_inserter(command.environment));
 
   std::array<std::unique_ptr<LabelledOutput>, 2> streams;

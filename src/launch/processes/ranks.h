@@ -15,9 +15,10 @@ struct Program {
   std::string path;
   std::vector<std::string> arguments;  ///< With its name first.
   std::uint32_t ranks = 0;
-  bool label = false;  ///< Each line of output starts with its rank.
-  bool bind = true;    ///< A rank may be kept on the same cores as its node.
-  int stop_on = 0;     ///< See StopOptions::signal.
+  bool label = false;   ///< Each line of output starts with its rank.
+  bool bind = true;     ///< A rank may be kept on the same cores as its node.
+  int stop_on = 0;      ///< See StopOptions::signal.
+  std::string archive;  ///< Its copies need those of kept files.
 };
 
 struct RankExit {

@@ -1,4 +1,4 @@
-#include "client/output/claim.h"
+#include "job/claim.h"
 
 #define XXH_INLINE_ALL
 #include <fcntl.h>

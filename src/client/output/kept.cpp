@@ -1,0 +1,95 @@
+#include "client/output/kept.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "client/attachment.h"
+#include "client/output/file_bytes.h"
+#include "client/output/flushing.h"
+#include "job/claim.h"
+#include "job/record.h"
+
+namespace fdsm {
+
+using arrays::Checked;
+
+Kept::Kept(KeptPath& kept, std::string name, std::filesystem::path anchor)
+    : kept_(kept), name_(std::move(name)), anchor_(std::move(anchor)), key_(file_key(label())) {}
+
+bool Kept::includes(const Kept& other) const {
+  return &kept_ == &other.kept_ || (kept_.is_prefix() && kept_.covers(other.kept_.path().native()));
+}
+
+Checked<void> Kept::check_folder(const char* given, const std::filesystem::path& anchor,
+                                 std::error_code error) {
+  if (*given == '\0') error = std::make_error_code(std::errc::no_such_file_or_directory);
+  if (!error && ::access(anchor.parent_path().c_str(), W_OK | X_OK) == 0) return {};
+  const int cause = error ? error.value() : errno;
+  return or_refusal<void>(fail_errno("cannot keep '" + std::string{given} + "' in its folder", cause));
+}
+
+Checked<job::JobRecord> Kept::read_job(Attachment& self) {
+  auto job = job::read_record(*self.link);
+  if (!job) return arrays::refuse(last_error(), raw(job.error()));
+  return *job;
+}
+
+std::uint64_t Kept::cluster_of(const Attachment& self) {
+  const ClusterName name = self.link->cluster_name();
+  return XXH3_64bits(&name, sizeof name);
+}
+
+std::uint64_t Kept::work_of(const Attachment& self, const job::JobRecord& job) {
+  return job.lineage != 0 ? job.lineage : cluster_of(self);
+}
+
+bool Kept::is_of_this_run(const FileNote& note, const Attachment& self, const job::JobRecord& job) {
+  const auto [cluster, attempt, number] = note.restore;
+  return job.active() && cluster == cluster_of(self) && attempt + job.attempts > job.attempt;
+}
+
+bool Kept::holds(const Leave& leave, const Attachment& self, const job::JobRecord& job, std::uint64_t step) {
+  const bool is_saved = leave.cluster != cluster_of(self) || job.checkpoint > leave.checkpoint_before;
+  return leave.work == 0 || (leave.work == work_of(self, job) && leave.step == step && is_saved);
+}
+
+bool Kept::follows_old_stop(const FileNote& note, const job::JobRecord& job) {
+  return note.old_job != 0 && job.active() && job.previous_status == job::stopped_status;
+}
+
+bool Kept::note_start(FileNote& note, const Attachment& self, const job::JobRecord& job) {
+  const bool follows_failure = job.attempts > 1 || job.previous_state != job::State::finished;
+  const auto before = std::exchange(note.restore, {cluster_of(self), job.attempt, FileNote::no_restore});
+  return before[2] == FileNote::no_restore && follows_failure;
+}
+
+Checked<void> Kept::claim(const Attachment& self, const job::JobRecord& job) {
+  if (is_claimed_ || !self.place->in_job) return {};
+  return or_refusal(claim_file(anchor_, work_of(self, job))).map([&] { is_claimed_ = true; });
+}
+
+Checked<void> Kept::note_leave(Attachment& self, const job::JobRecord& job, std::uint64_t step,
+                               const FileEnd& end) const {
+  if (!self.place->in_job || job.stop == job::Stop::none) return {};
+  // Or the leader might not have heard yet, and let the ranks go on.
+  if (const auto spread = job::ask(*self.link, call::Spread{}); !spread)
+    return arrays::refuse(last_error(), raw(spread.error()));
+  const Leave leave{work_of(self, job), cluster_of(self), job.checkpoint, step, end};
+  return or_refusal(write_private_file(beside(anchor_, leave_ending), stored(leave)));
+}
+
+Checked<void> Kept::resume_writers(bool has_changed, bool has_stepped) const {
+  // What was written before the file's first restore or checkpoint is not written again.
+  const bool had_failed = has_stepped && !kept_.check();
+  if (has_changed || had_failed)
+    ARRAYS_TRY(or_refusal(kept_.reopen_displaced().and_then([&] { return flushing::return_to_end(kept_); })));
+  if (had_failed) kept_.forget_failure();
+  return {};
+}
+
+tl::unexpected<arrays::Refusal> Kept::refuse_inexact(const std::string& cause) const {
+  return arrays::refuse(cause + ". To go on with what is there, though steps may be missing or come twice, " +
+                        "give `fdsm let-go " + kept_.path().string() + "` and then --continue");
+}
+
+}  // namespace fdsm

@@ -1,0 +1,74 @@
+// What a program has said is its own outside the block: a file, or all that begins with a prefix. A restore
+// makes it what it was at the checkpoint. See docs/output.md.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "client/output/file_note.h"
+#include "client/output/file_records.h"
+#include "client/output/kept_paths.h"
+
+namespace fdsm {
+
+/// Each rank that keeps it has a FileRecord in each checkpoint. The rest is in its FileNote.
+class Kept {
+ public:
+  Kept(const Kept&) = delete;
+  Kept& operator=(const Kept&) = delete;
+  virtual ~Kept() = default;
+
+  [[nodiscard]] static arrays::Checked<job::JobRecord> read_job(Attachment& self);
+  [[nodiscard]] std::string label() const { return kept_.label(); }
+  [[nodiscard]] bool includes(const Kept& other) const;
+  [[nodiscard]] RankStore::Wish wish() const { return {key_, sizeof(FileRecord)}; }
+
+  /// Before the restore. Undoes what an attempt wrote that failed before the job's first.
+  [[nodiscard]] virtual arrays::Checked<void> begin_attempt(Attachment& self, const job::JobRecord& job) = 0;
+  /// Unless another rank has done so for this restore. Flush the process's output first.
+  [[nodiscard]] virtual arrays::Checked<void> put_back(Attachment& self, Reserve& reserve,
+                                                       const job::JobRecord& job) = 0;
+  /// Makes it durable, and records it. Likewise, and make room for wish().
+  [[nodiscard]] virtual arrays::Checked<void> take(Attachment& self, RankStore& store,
+                                                   std::uint64_t step) = 0;
+
+ protected:
+  /// Its hidden files are named after `anchor`.
+  Kept(KeptPath& kept, std::string name, std::filesystem::path anchor);
+
+  /// Refuses unless hidden files can be made beside the anchor. `error` is from finding that.
+  [[nodiscard]] static arrays::Checked<void> check_folder(const char* given,
+                                                          const std::filesystem::path& anchor,
+                                                          std::error_code error);
+  [[nodiscard]] static std::uint64_t cluster_of(const Attachment& self);
+  /// It stays the same through restarts and archives, and differs in a branch and after --fresh.
+  [[nodiscard]] static std::uint64_t work_of(const Attachment& self, const job::JobRecord& job);
+  /// Between two runs, anyone may have had the files.
+  [[nodiscard]] static bool is_of_this_run(const FileNote& note, const Attachment& self,
+                                           const job::JobRecord& job);
+  /// For a job whose last record of the files is of that step.
+  [[nodiscard]] static bool holds(const Leave& leave, const Attachment& self, const job::JobRecord& job,
+                                  std::uint64_t step);
+  [[nodiscard]] static bool follows_old_stop(const FileNote& note, const job::JobRecord& job);
+  /// Notes that an attempt has begun before the job's first restore. Says whether an earlier one has failed
+  /// so.
+  [[nodiscard]] static bool note_start(FileNote& note, const Attachment& self, const job::JobRecord& job);
+
+  [[nodiscard]] arrays::Checked<void> claim(const Attachment& self, const job::JobRecord& job);
+  /// For a checkpoint. If that is the run's last, the files are the user's once it is saved.
+  [[nodiscard]] arrays::Checked<void> note_leave(Attachment& self, const job::JobRecord& job,
+                                                 std::uint64_t step, const FileEnd& end) const;
+  /// After a restore, for this process's descriptors.
+  [[nodiscard]] arrays::Checked<void> resume_writers(bool has_changed, bool has_stepped) const;
+  [[nodiscard]] tl::unexpected<arrays::Refusal> refuse_inexact(const std::string& cause) const;
+
+  KeptPath& kept_;
+  const std::string name_;  ///< As the program gave it.
+  const std::filesystem::path anchor_;
+  const std::string key_;  ///< In the store. No variable can have it.
+
+ private:
+  bool is_claimed_ = false;
+};
+
+}  // namespace fdsm
