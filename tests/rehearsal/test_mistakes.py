@@ -25,13 +25,14 @@ class Mistakes(RehearsalTest):
 
     def test_a_rotation_just_after_a_checkpoint_joins_periods(self):
         code = """
+            block.keep_files("log")
             for step in range(block.restore() + 1, 5):
                 append("log", f"{step}\\n")
                 is_mended and os.rename("log", f"log.{step}")
                 block.step(step)
                 is_mended or os.rename("log", f"log.{step}")
             """
-        self.check("file 'log.2' differs in line 2: nothing when unbroken, \"2\" when restarted$", code)
+        self.check("file 'log.1' exists at the end only in the unbroken run$", code)
 
     def test_a_piped_log_is_not_kept(self):
         code = """
