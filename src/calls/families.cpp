@@ -158,7 +158,8 @@ void Families::saving(const Page& page, Version version) {
   for (auto& [name, family] : families_) {
     // A store of the value that was there leaves the page its old version, and counts all the same.
     const std::uint32_t interval = std::max(version.interval, family.interval);
-    if (page.dirty > family.through || interval < context_.era.checkpoint || !may_have_used(family, page))
+    if (page.dirty_place() > family.through || interval < context_.era.checkpoint ||
+        !may_have_used(family, page))
       continue;
     add(family, {tenancies_.last_restore(context_.layout.shard_of(page.id)), interval});
   }

@@ -68,11 +68,11 @@ void SectionPages::keep(ProcessId process, Section& section) {
   bool writable = true;
   for (const PageId id : section.kept) {
     Page* page = coherence_.find(id);
-    if (page == nullptr || page->role != Role::owner) return;
+    if (page == nullptr || page->role() != Role::owner) return;
     if (section.early)
       section.brief_until = std::min(section.brief_until, context_.now + lock_lag + context_.round_trip);
     page->traffic().in_section_until = section.brief_until;
-    writable = writable && page->access == Access::write;
+    writable = writable && page->access() == Access::write;
   }
   if (writable && !section.early && !std::exchange(section.unmapping, true))
     context_.ports.memory.expect_handoff(process, section.kept);

@@ -11,13 +11,14 @@ PageView Advice::view(PageId id) const {
   if (coherence_.imports_.covers(id)) return {.asked = Access::read};
   const Page* page = table_.find(id);
   if (page == nullptr) return {};
-  PageView view{page->role == Role::owner, !page->copy_set.empty(), page->role == Role::reader, page->access};
+  PageView view{page->role() == Role::owner, !page->copy_set.empty(), page->role() == Role::reader,
+                page->access()};
   const Tenancy* tenancy = coherence_.tenancies_.find(context_.layout.shard_of(id));
   if (tenancy != nullptr && page->loaded() && !view.shared) {
     view.spare = page->version.generation < tenancy->view.generation || page->epoch <= (view.owned ? 1U : 0U);
   }
-  view.came_again = view.copy && page->came_again;
-  const bool pulled = page->role == Role::none && coherence_.puller_.covers(id);
+  view.came_again = view.copy && page->hints.came_again;
+  const bool pulled = page->role() == Role::none && coherence_.puller_.covers(id);
   if (pulled) view.asked = Access::read;
   view.coming = pulled;
   if (!page->activity) return view;
@@ -33,13 +34,13 @@ PageView Advice::view(PageId id) const {
 std::optional<std::uint64_t> Advice::digest(PageId id) const {
   const Page* page = table_.find(id);
   // Access that was given in this round of pages is not in force yet, and the Memory may lack the bytes.
-  if (page == nullptr || page->dirty == 0 || frames_.installing(*page)) return digest_of_version(id);
+  if (page == nullptr || !page->dirty() || frames_.installing(*page)) return digest_of_version(id);
   return frames_.glance(*page).low;
 }
 
 std::optional<std::uint64_t> Advice::digest_of_version(PageId id) const {
   const Page* page = table_.find(id);
-  if (page == nullptr || page->role != Role::owner || !page->loaded()) return std::nullopt;
+  if (page == nullptr || page->role() != Role::owner || !page->loaded()) return std::nullopt;
   return page->fingerprint.low;
 }
 
@@ -63,7 +64,7 @@ bool Advice::want(PageId id, Access access, bool hinted) {
 void Advice::want_unmapped(PageId id) {
   if (!context_.layout.in_block(id)) return;
   Page& page = table_[id];
-  if (page.role != Role::none) return;
+  if (page.role() != Role::none) return;
   table_.wake(page);
   if (page.traffic().reading != 0 || page.traffic().owning != 0) return;
   page.demand().subscription = Gate{};

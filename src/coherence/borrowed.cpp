@@ -13,7 +13,7 @@ constexpr std::size_t most_confirmations = 1024;
 }  // namespace
 
 void Borrowed::note(const Page& page) {
-  if (page.unsaved) note(page.id, page.version.interval);
+  if (page.unsaved()) note(page.id, page.version.interval);
 }
 
 void Borrowed::note(PageId page, std::uint32_t interval) {

@@ -22,7 +22,7 @@ Debts::Debt* Debts::replaceable(PageId page, Version later) {
 }
 
 void Debts::incur(const Page& page) {
-  INVARIANT(page.dirty != 0 && page.stashed, "a debt was made of a page that had no changes at hand");
+  INVARIANT(page.dirty() && page.stashed(), "a debt was made of a page that had no changes at hand");
   if (Debt* debt = replaceable(page.id, page.version)) {
     debt->version = page.version;
     debt->epoch = page.epoch;
@@ -30,8 +30,8 @@ void Debts::incur(const Page& page) {
     debt->excused = false;
     return;
   }
-  last_.insert_or_assign(page.id,
-                         add(page.dirty, {page.id, page.version, page.epoch, {page.bytes, page.receipts}}));
+  last_.insert_or_assign(
+      page.id, add(page.dirty_place(), {page.id, page.version, page.epoch, {page.bytes, page.receipts}}));
 }
 
 void Debts::incur(Extent extent, std::uint64_t place, bool pay_now) {
@@ -116,7 +116,7 @@ void Debts::call_in_unmoved() {
   make_due_by_page(awaited_, [&](const Debt& debt) {
     const Page* page = table_.find(debt.page);
     if (!debt.extent.pages.empty()) return true;
-    return page != nullptr && page->role == Role::owner && page->dirty == 0 && page->version == debt.version;
+    return page != nullptr && page->role() == Role::owner && !page->dirty() && page->version == debt.version;
   });
 }
 
@@ -171,7 +171,7 @@ Debts::Entry Debts::erase(Entry entry) {
 void Debts::pay(Entry entry, bool in_background, std::function<void()> then) {
   if (planted("debt-leaves-with-its-page")) {
     const Page* page = table_.find(entry->second.page);
-    if (page == nullptr || page->role != Role::owner) return void(erase(entry));
+    if (page == nullptr || page->role() != Role::owner) return void(erase(entry));
   }
   Debt& debt = entry->second;
   debt.state = State::paying;

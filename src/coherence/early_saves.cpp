@@ -20,7 +20,7 @@ constexpr std::uint64_t cuts_remembered = 64;
 
 std::optional<Fingerprint> EarlySaves::change_in(PageId id) {
   const Page* page = table_.find(id);
-  if (page == nullptr || page->access != Access::write) return std::nullopt;
+  if (page == nullptr || page->access() != Access::write) return std::nullopt;
   const Fingerprint found = frames_.glance(*page);
   return found != page->fingerprint ? std::optional{found} : std::nullopt;
 }

@@ -10,8 +10,8 @@ namespace fdsm {
 // lent.
 bool FirmReads::may_be_lent(Page& page) const {
   if (planted("calls-borrow") && page.loaded()) return false;
-  if (page.loaded() || page.role == Role::owner) return page.lent();
-  return context_.job_lends() && context_.layout.in_block(page.id) && page.restless;
+  if (page.loaded() || page.role() == Role::owner) return page.lent();
+  return context_.job_lends() && context_.layout.in_block(page.id) && page.hints.restless;
 }
 
 void FirmReads::ask(Page& page, const Tenancy& tenancy) {
@@ -26,7 +26,7 @@ void FirmReads::ask(Page& page, const Tenancy& tenancy) {
                        demand.firm_reads.empty() ? msg::Request::Kind::confirm : msg::Request::Kind::firm,
                        {context_.self, tenancy.number},
                        traffic.firm_read->serial};
-  if (page.role == Role::owner) return traffic.firm_queue.push_back(std::move(request));
+  if (page.role() == Role::owner) return traffic.firm_queue.push_back(std::move(request));
   router_.start(page, tenancy, std::move(request));
 }
 
@@ -38,7 +38,7 @@ void FirmReads::on(Page& page, const msg::Firm& answer) {
   const FirmRead read = *std::exchange(awaited, std::nullopt);
   if (answer.owner != context_.self) router_.answered(page, answer.owner, answer.epoch, answer.hops);
   if (page.version == answer.version) frames_.note_saved(page);
-  page.restless = !answer.was_saved;
+  page.hints.restless = !answer.was_saved;
 
   for (std::size_t index = 0; index < read.confirmations; ++index) {
     const std::uint64_t mark = demand.confirmations.front();
@@ -61,7 +61,7 @@ bool FirmReads::serve(Page& page) {
                    .epoch = page.epoch,
                    .version = page.version,
                    .bytes = frames_.snapshot(page),
-                   .was_saved = !page.unsaved};
+                   .was_saved = !page.unsaved()};
   if (planted("firm-answer-before-save") || answer.was_saved) {
     for (const msg::Request& request : requests) reply(request, answer);
     return true;
@@ -82,7 +82,7 @@ void FirmReads::reply(const msg::Request& request, msg::Firm answer) {
   answer.hops = request.hops;
   if (planted("firm-answer-with-latest")) {
     Page* page = table_.find(request.subject.page);
-    if (page != nullptr && page->loaded() && page->access != Access::write)
+    if (page != nullptr && page->loaded() && page->access() != Access::write)
       answer.bytes = frames_.snapshot(*page);
   }
   if (request.kind == msg::Request::Kind::confirm) answer.bytes = nullptr;

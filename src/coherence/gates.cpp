@@ -13,13 +13,13 @@ std::optional<bool> Gates::reached(const Gate& gate) {
   if (!context_.layout.in_block(gate.page) || gate.offset > page_size - sizeof(std::uint64_t))
     return std::nullopt;
   Page* page = table_.find(gate.page);
-  if (page == nullptr || page->role != Role::owner || !page->loaded()) return std::nullopt;
+  if (page == nullptr || page->role() != Role::owner || !page->loaded()) return std::nullopt;
   return frames_.word(*page, gate.offset) >= gate.value;
 }
 
 bool Gates::shut(const Gate& gate) {
   if (reached(gate).value_or(true)) return false;
-  if (table_.find(gate.page)->access == Access::write) context_.wake_at(context_.now + word_poll);
+  if (table_.find(gate.page)->access() == Access::write) context_.wake_at(context_.now + word_poll);
   return true;
 }
 

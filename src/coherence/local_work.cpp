@@ -21,7 +21,7 @@ bool LocalWork::serve_readers(Page& page) {
     return false;
   }
   // Installed for reading, it would count as saved.
-  if (!planted("stranded-store-read") && !page.resident() && page.dirty != 0) return true;
+  if (!planted("stranded-store-read") && !page.resident() && page.dirty()) return true;
   if (frames_.under_load(page) && !page.resident()) {
     if (demand.read || demand.saved || !demand.waiters.empty()) stall(page);
     if (page.saved()) answer_reads(page);
@@ -30,14 +30,14 @@ bool LocalWork::serve_readers(Page& page) {
   if (half_restored(page)) return stall(page), false;
   if (!page.lent() && std::exchange(demand.saved, false)) {
     demand.read = true;
-    page.shown = context_.lending();
+    page.hints.shown = context_.lending();
     if (demand.faulted_at != Time{}) onlookers_.served(page.id, context_.now - demand.faulted_at);
   }
   // Programs read a resident page without asking, so a second explicit read leaves it in memory too.
-  const bool first_read = !demand.read && !demand.reads.empty() && page.role == Role::reader &&
-                          !page.resident() && !std::exchange(page.read_once, true);
+  const bool first_read = !demand.read && !demand.reads.empty() && page.role() == Role::reader &&
+                          !page.resident() && !std::exchange(page.hints.read_once, true);
   if (!first_read && (demand.read || !demand.reads.empty())) {
-    if (std::exchange(page.read_once, false)) locality_.reused();
+    if (std::exchange(page.hints.read_once, false)) locality_.reused();
     frames_.allow_reading(page);
   }
   if (std::exchange(demand.read, false)) frames_.served(page);
@@ -56,11 +56,11 @@ bool LocalWork::serve_readers(Page& page) {
     users_.finish(waiter.call, {.value = frames_.word(page, waiter.offset)});
     return true;
   });
-  if (planted("read-of-unsaved") && page.access != Access::write) return answer_reads(page), false;
+  if (planted("read-of-unsaved") && page.access() != Access::write) return answer_reads(page), false;
   if (page.saved()) return answer_reads(page), false;
-  if (planted("calls-borrow") && page.dirty == 0) answer_reads(page);
+  if (planted("calls-borrow") && !page.dirty()) answer_reads(page);
   if (needs_saving || demand.saved) return true;
-  if (page.dirty != 0 && !demand.waiters.empty()) table_.wake_at(page, context_.now + waiter_poll);
+  if (page.dirty() && !demand.waiters.empty()) table_.wake_at(page, context_.now + waiter_poll);
   return false;
 }
 
@@ -112,7 +112,7 @@ bool LocalWork::may_store(Page& page) {
     table_.await_tenancy(page);
     return false;
   }
-  const bool crowded = page.dirty == 0 && frames_.crowded();
+  const bool crowded = !page.dirty() && frames_.crowded();
   if (!crowded && !closed_to_stores(page)) return true;
   was_crowded_ = was_crowded_ || crowded;
   stall(page);

@@ -27,8 +27,8 @@ bool Onlookers::puts_off(ProcessId process, PageId page) {
     return false;
   // It has had both, and has only come round a loop. The lower must not be held for the rest.
   if (Page* lower = served_before_ < page ? table_.find(served_before_) : nullptr;
-      lower != nullptr && lower->shown && lower->resident()) {
-    lower->touched_at = Time{};
+      lower != nullptr && lower->hints.shown && lower->resident()) {
+    lower->hints.touched_at = Time{};
     table_.forsaken = {lower->id, rest->second};
     table_.wake(*lower);
   }

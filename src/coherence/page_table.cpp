@@ -30,13 +30,13 @@ Page* PageTable::find(PageId id) {
 
   const Dormant dormant = asleep.front();
   Page& revived = add(*shard, id);
-  revived.was_owner = true;
+  revived.become_owner();
   revived.epoch = dormant.epoch;
   if (dormant.owned) {
-    revived.role = Role::owner;
     revived.version = {Generation{dormant.generation_or_incarnation}, dormant.serial, dormant.interval};
   } else {
-    revived.hint = {dormant.node, Incarnation{dormant.generation_or_incarnation}};
+    revived.become_former_owner();
+    revived.probable_owner = {dormant.node, Incarnation{dormant.generation_or_incarnation}};
   }
   shard->dormant.erase_if(id, [](const Dormant&) { return true; });
   --dormant_;
@@ -91,17 +91,17 @@ void PageTable::forfeit(ShardId id) {
 
 void PageTable::put_away(Page& page) {
   Shard& shard = shard_of(page);
-  if (page.was_owner) {
+  if (page.was_owner()) {
     if (!page.copy_set.empty() || !page.receipts.empty()) return;
-    const bool owned = page.role == Role::owner;
-    shard.dormant.insert(
-        page.id, 0,
-        {.epoch = page.epoch,
-         .owned = owned,
-         .generation_or_incarnation = owned ? raw(page.version.generation) : raw(page.hint.incarnation),
-         .serial = page.version.serial,
-         .interval = page.version.interval,
-         .node = page.hint.node});
+    const bool owned = page.role() == Role::owner;
+    shard.dormant.insert(page.id, 0,
+                         {.epoch = page.epoch,
+                          .owned = owned,
+                          .generation_or_incarnation =
+                              owned ? raw(page.version.generation) : raw(page.probable_owner.incarnation),
+                          .serial = page.version.serial,
+                          .interval = page.version.interval,
+                          .node = page.probable_owner.node});
     ++dormant_;
   }
   erase(page);
@@ -168,11 +168,11 @@ void PageTable::tidy(Page& page) {
   if (page.activity && !(page.activity->demand.empty() && page.activity->traffic.empty())) return;
   page.activity.reset();
   if (page.resident()) {
-    page.stashed = false;
+    page.note_unstashed();
     page.bytes.reset();
   }
   if (page.loaded() || page.age.is_linked()) return;
-  if (page.hint == Peer{} && !page.was_owner) return erase(page);
+  if (page.probable_owner == Peer{} && !page.was_owner()) return erase(page);
   hints_.push_back(page);
 }
 

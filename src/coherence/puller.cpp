@@ -35,7 +35,7 @@ Puller::Pending* Puller::covering(PageId page) {
 
 // Waiters that a copy has not satisfied are after the next.
 bool Puller::may_drop(Page& page) {
-  if (page.role != Role::reader || page.hint == Peer{}) return false;
+  if (page.role() != Role::reader || page.probable_owner == Peer{}) return false;
   if (!page.activity) return true;
   const auto& [demand, traffic] = *page.activity;
   return !demand.read && !demand.saved && !demand.write && demand.reads.empty() && traffic.owning == 0 &&
@@ -52,9 +52,10 @@ void Puller::drop(std::span<PageGroup> groups) {
       Page* page = table_.find(id);
       if (page == nullptr || !may_drop(*page)) return;
       if (frames_.held_as_saved(*page)) return staying.add(id);
-      if (news.empty() || news.back().first != page->hint || news.back().second.serial != page->serial ||
-          news.back().second.subject.page != group.first)
-        news.emplace_back(page->hint, msg::Done{{group.first, tenancy->view.generation}, 0, page->serial});
+      if (news.empty() || news.back().first != page->probable_owner ||
+          news.back().second.serial != page->serial || news.back().second.subject.page != group.first)
+        news.emplace_back(page->probable_owner,
+                          msg::Done{{group.first, tenancy->view.generation}, 0, page->serial});
       news.back().second.pages |= PageGroup::of(id).pages;
       spoil(id, page->serial);
       if (!planted("done-while-mapped")) frames_.drop_copy(*page);
@@ -71,9 +72,9 @@ void Puller::drop(std::span<PageGroup> groups) {
 Peer Puller::source_of(PageId id) {
   const Page* page = table_.find(id);
   if (covers(id) ||
-      (page != nullptr && (page->role != Role::none || requested(*page)) && !planted("pull-beside-copy")))
+      (page != nullptr && (page->role() != Role::none || requested(*page)) && !planted("pull-beside-copy")))
     return {};
-  if (page != nullptr && page->hint != Peer{}) return page->hint;
+  if (page != nullptr && page->probable_owner != Peer{}) return page->probable_owner;
   return table_.shard(context_.layout.shard_of(id)).usual_owner;
 }
 
@@ -114,7 +115,7 @@ bool Puller::expects(PageGroup group) {
   bool coming = false;
   group.for_each([&](PageId id) {
     const Page* page = table_.find(id);
-    coming |= page != nullptr && page->role == Role::none && page->activity && page->activity->demand.read;
+    coming |= page != nullptr && page->role() == Role::none && page->activity && page->activity->demand.read;
   });
   return coming;
 }
@@ -162,16 +163,16 @@ std::optional<Puller::Pending> Puller::take_pending(Peer from, const msg::Push& 
 }
 
 bool Puller::take_copy(Page& page, const Pending& pull, msg::PushedPage& copy) {
-  if (page.role != Role::none || requested(page) || (copy.unsaved && !context_.lending())) return false;
+  if (page.role() != Role::none || requested(page) || (copy.unsaved && !context_.lending())) return false;
   router_.learn(page, pull.owner, copy.epoch);
-  page.hint_trusted = page.hint == pull.owner;
-  page.role = Role::reader;
+  page.hints.owner_trusted = page.probable_owner == pull.owner;
+  page.become_reader(copy.unsaved && !planted("dirty-push-passes-for-saved"));
   page.serial = pull.serial;
   page.note_copy(copy.version);
-  if (!planted("dirty-push-passes-for-saved")) page.unsaved = page.restless = copy.unsaved;
-  page.seen = true;
-  page.read_once = false;
-  page.touched_at = Time{};
+  page.hints.restless = copy.unsaved;
+  page.hints.seen = true;
+  page.hints.read_once = false;
+  page.hints.touched_at = Time{};
   if (page.activity) page.traffic().timer = never;  // Its next step sets any that it still needs.
   frames_.fill(page, std::move(copy.bytes));
   if (!planted("push-not-borrowed")) borrowed_.note(page);
@@ -208,7 +209,7 @@ void Puller::on(Peer from, msg::Push push) {
   for (Page* page : idle) table_.tidy(*page);
   missing.for_each([&](PageId id) {
     Page& page = table_[id];
-    page.demand().read |= mapped.has(id) && page.role == Role::none;
+    page.demand().read |= mapped.has(id) && page.role() == Role::none;
     table_.wake(page);
   });
 }

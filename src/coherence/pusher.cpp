@@ -113,7 +113,7 @@ void Pusher::on(Peer from, const msg::Done& done) {
     Page* page = table_.find(id);
     if (planted("opened-before-last-done") && page != nullptr)
       std::erase_if(page->copy_set, [&](const Reader& one) { return one.tenant.peer != from; });
-    if (page != nullptr && invalidation_.drop(*page, from, done.serial) && page->rewritten)
+    if (page != nullptr && invalidation_.drop(*page, from, done.serial) && page->hints.rewritten)
       to_open_.push_back(id);
   });
 }
@@ -138,7 +138,7 @@ bool Pusher::grant(Peer reader, const msg::Import& import) {
     if (context_.layout.shard_of(group.first) != shard) return;
     for_each_owned({reader, {{group.first, import.subject.generation}, group.pages}}, [&](Page& page) {
       // A rank sends only at its beats.
-      const bool too_late = page.hastened && import.gate != Gate{};
+      const bool too_late = page.hints.hastened && import.gate != Gate{};
       const bool awaited = frames_.may_be_held(page) && context_.ports.memory.awaited(page.id) != Awaited::no;
       const bool idle = !contested(page) || only_awaits_own_turn(page);
       if (idle && exports_.may_join(page, reader) && !too_late && !awaited) pages.push_back(&page);
@@ -147,8 +147,8 @@ bool Pusher::grant(Peer reader, const msg::Import& import) {
   if (pages.size() != run.count) return false;
   for (Page* page : pages) {
     if (planted("exported-while-open")) continue;
-    if (page->gated) continue;
-    if (page->access == Access::write) frames_.protect_in_passing(*page);
+    if (page->gated()) continue;
+    if (page->access() == Access::write) frames_.protect_in_passing(*page);
     to_open_.push_back(page->id);
   }
   frames_.apply();
@@ -175,7 +175,7 @@ void Pusher::ungate(std::span<const PageRun> runs) {
     for (const PageId id : run.pages()) {
       Page* page = table_.find(id);
       if (planted("gate-outlasts-export")) continue;
-      if (page == nullptr || !page->gated) continue;
+      if (page == nullptr || !page->gated()) continue;
       frames_.protect_in_passing(*page);
       to_open_.push_back(id);
     }
@@ -193,7 +193,7 @@ void Pusher::for_each_owned(const Order& order, Visit visit) {
   if (raw(subject.page) % PageGroup::size != 0) return;
   order.group().for_each([&](PageId id) {
     Page* page = context_.layout.in_block(id) ? table_.find(id) : nullptr;
-    if (page != nullptr && page->role == Role::owner && page->loaded()) visit(*page);
+    if (page != nullptr && page->role() == Role::owner && page->loaded()) visit(*page);
   });
 }
 
@@ -225,7 +225,7 @@ void Pusher::push(const Order& order) {
   msg::Push push{pull.subject, pull.serial};
   push.copies.reserve(static_cast<std::size_t>(std::popcount(pull.pages)));
   for_each_owned(order, [&](Page& page) {
-    if (page.access == Access::write || !may_push(page, order)) return;
+    if (page.access() == Access::write || !may_push(page, order)) return;
     std::erase_if(page.copy_set, [&](const Reader& reader) { return reader.tenant.peer == order.reader; });
     if (!planted("pushed-outside-copy-set"))
       page.copy_set.push_back({{order.reader, pull.tenancy}, pull.serial});
@@ -233,16 +233,16 @@ void Pusher::push(const Order& order) {
     if (page.activity && page.demand().faulted_at == Time{}) page.demand().write = false;
 
     Version version = page.version;
-    if (page.dirty != 0) {
+    if (page.dirty()) {
       if (!planted("dirty-push-has-a-version")) version.generation = msg::PushedPage::while_dirty;
       const View& view = tenancies_.find(context_.layout.shard_of(page.id))->view;
       if (!planted("dirty-push-in-old-interval"))
         version.interval = std::max(version.interval, context_.interval(view));
-      page.rewritten = true;
+      page.hints.rewritten = true;
       ++context_.counters.versions_lent;
     }
-    page.pushed = pull.beat != 0 && pull.standing;
-    page.hastened = order.early;
+    page.hints.pushed = pull.beat != 0 && pull.standing;
+    page.hints.hastened = order.early;
     push.pages |= PageGroup::of(page.id).pages;
     push.copies.push_back({page.epoch, version, !page.saved(), frames_.snapshot(page)});
   });
@@ -270,7 +270,7 @@ bool Pusher::push_due() {
 
   for (const Order& order : orders) {
     for_each_owned(order, [&](Page& page) {
-      if (page.access != Access::write || !may_push(page, order)) return;
+      if (page.access() != Access::write || !may_push(page, order)) return;
       // A thread that was woken for the page must get to make its store.
       if (!frames_.may_be_held(page) || context_.ports.memory.awaited(page.id) == Awaited::no)
         frames_.protect_in_passing(page);
@@ -285,7 +285,7 @@ bool Pusher::push_due() {
 
 void Pusher::open_soon(const Order& order) {
   for_each_owned(order, [&](const Page& page) {
-    if (page.access == Access::read && page.copy_set.empty()) to_open_.push_back(page.id);
+    if (page.access() == Access::read && page.copy_set.empty()) to_open_.push_back(page.id);
   });
 }
 
@@ -298,11 +298,11 @@ bool Pusher::open() {
   std::ranges::sort(to_open_);
   for (const PageId id : to_open_) {
     Page* page = table_.find(id);
-    if (page == nullptr || page->role != Role::owner || page->access != Access::read) continue;
+    if (page == nullptr || page->role() != Role::owner || page->access() != Access::read) continue;
     const std::optional<ProcessId> gatekeeper = exports_.gatekeeper(*page);
     if (!page->copy_set.empty() && !gatekeeper) continue;
     if (page->leaving || (page->activity && page->traffic().pulled)) continue;
-    if (!page->activity && !page->ready && !page->shown) {
+    if (!page->activity && !page->ready && !page->hints.shown) {
       if (local_.may_open(*page) || (planted("opened-amid-cut") && local_.frozen()))
         frames_.allow_writing(*page, gatekeeper);
     } else if (page->traffic().queue.empty()) {

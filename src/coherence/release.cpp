@@ -13,23 +13,23 @@ void reopen(Page& page) {
 }  // namespace
 
 bool Release::share(Page& page, bool borrows, bool urgent) {
-  if (planted("lent-before-restore") && context_.attempt > context_.era.ended && page.dirty != 0) {
+  if (planted("lent-before-restore") && context_.attempt > context_.era.ended && page.dirty()) {
     if (!protect(page)) return false;
     make_debt(page);
-    page.unsaved = false;
+    page.note_saved();
     return true;
   }
   if (!borrows || !may_lend(page)) return page.saved() || save_changes(page, true, urgent);
-  if (page.dirty == 0) return true;
+  if (!page.dirty()) return true;
   if (!planted("debts-beyond-the-limit") && !frames_.has_memory_for_debt())
     return save_changes(page, true, urgent);
   if (!protect(page)) return false;
   make_debt(page);
-  context_.counters.versions_lent += page.unsaved ? 1 : 0;
+  context_.counters.versions_lent += page.unsaved() ? 1 : 0;
   return true;
 }
 
-bool Release::sample(Page& page) { return page.dirty != 0 && may_lend(page) ? snapshot(page) : keep(page); }
+bool Release::sample(Page& page) { return page.dirty() && may_lend(page) ? snapshot(page) : keep(page); }
 
 // If it is another node's debt, that node has no reason to pay. The same bytes are saved under the same name.
 void Release::save_version(Page& page, std::function<void()> done) {
@@ -46,12 +46,12 @@ void Release::save_version(Page& page, std::function<void()> done) {
 bool Release::snapshot(Page& page) {
   if (!protect(page)) return false;
   make_debt(page);
-  if (page.rewritten && !frames_.crowded()) reopen(page);
+  if (page.hints.rewritten && !frames_.crowded()) reopen(page);
   return true;
 }
 
 bool Release::protect(Page& page) {
-  if (page.access != Access::write) return true;
+  if (page.access() != Access::write) return true;
   if (!frames_.held(page)) frames_.protect(page);
   return false;
 }
@@ -60,9 +60,9 @@ void Release::make_debt(Page& page) {
   const Fingerprint fingerprint = frames_.fingerprint(frames_.snapshot(page));
   if (fingerprint == page.fingerprint) return found_unchanged(page);
   Version version = saver_.next_version(page.id, page.version);
-  if (planted("lent-under-the-same-serial") && page.unsaved) version.serial = page.version.serial;
+  if (planted("lent-under-the-same-serial") && page.unsaved()) version.serial = page.version.serial;
   adopt(page, version, fingerprint);
-  page.unsaved = true;
+  page.note_debt();
   debts_.incur(page);
   frames_.clean(page);
 }
@@ -81,18 +81,18 @@ bool Release::pack(Page& page, Packer& packer) {
   }
   adopt(page, version, found);
   packer.add({page.id, version, page.epoch}, &bytes);
-  page.unsaved = !planted("extent-counts-as-saved");
+  planted("extent-counts-as-saved") ? page.note_saved() : page.note_debt();
   frames_.clean(page);
   return true;
 }
 
 void Release::adopt(Page& page, Version version, Fingerprint fingerprint) {
-  if (page.unsaved && page.author != context_.self.node && page.version.interval == version.interval)
+  if (page.unsaved() && page.author != context_.self.node && page.version.interval == version.interval)
     debts_.overtake(page.id, version, page.author);
   page.version = version;
   page.fingerprint = fingerprint;
   page.author = context_.self.node;
-  page.changed_in_epoch = true;
+  page.hints.changed_in_epoch = true;
 }
 
 bool Release::save_changes(Page& page, bool borrowed_too, bool urgent) {
@@ -105,8 +105,8 @@ bool Release::save_changes(Page& page, bool borrowed_too, bool urgent) {
   const SharedBytes& bytes = frames_.snapshot(page);
   const Fingerprint fingerprint = frames_.fingerprint(bytes);
   // A store of the value that was there lasts only as long as the version that has that value.
-  if (fingerprint == page.fingerprint && page.dirty != 0) users_.saving_stores(page, page.version);
-  if (fingerprint == page.fingerprint && !(page.unsaved && borrowed_too)) {
+  if (fingerprint == page.fingerprint && page.dirty()) users_.saving_stores(page, page.version);
+  if (fingerprint == page.fingerprint && !(page.unsaved() && borrowed_too)) {
     found_unchanged(page);
     return true;
   }
@@ -121,7 +121,7 @@ bool Release::save_changes(Page& page, bool borrowed_too, bool urgent) {
 void Release::save_applied(Page& page, Body body, std::uint32_t interval, std::function<void(Page&)> done) {
   Version version = saver_.next_version(page.id, page.version);
   version.interval = std::max(version.interval, interval);
-  if (page.dirty != 0) users_.saving_stores(page, version);
+  if (page.dirty()) users_.saving_stores(page, version);
   const Fingerprint fingerprint = frames_.fingerprint(body.bytes);
   save(page, version, std::move(body), fingerprint, std::move(done));
 }
@@ -132,15 +132,15 @@ void Release::save(Page& page, Version version, Body body, Fingerprint fingerpri
   page.traffic().saving = true;
   debts_.cover(page.id, version);
   if (!page.traffic().queue.empty() || !page.demand().empty()) context_.expect_input(saver_.usual_wait());
-  const SaveOptions options{.tells_steward = !page.saved_in_epoch};
+  const SaveOptions options{.tells_steward = !page.hints.saved_in_epoch};
   auto finish = [this, &page, version, fingerprint, body, done = std::move(done)] {
     page.traffic().saving = false;
     adopt(page, version, fingerprint);
     page.receipts = body.receipts;
-    page.saved_in_epoch = true;
+    page.hints.saved_in_epoch = true;
     debts_.covered(page.id);
     // Operations show only now, so that no load sees bytes which a reset could still take back.
-    if (!page.stashed || page.bytes != body.bytes) frames_.fill(page, body.bytes);
+    if (!page.stashed() || page.bytes != body.bytes) frames_.fill(page, body.bytes);
     frames_.clean(page);
     frames_.note_saved(page);
     done(page);
@@ -176,11 +176,11 @@ void Release::resume_backlog() {
 
 // A page that is written again after each sync would cost a fault each time.
 bool Release::worth_reopening(const Page& page) const {
-  return page.rewritten && frames_.wants_saving(page) && !frames_.crowded();
+  return page.hints.rewritten && frames_.wants_saving(page) && !frames_.crowded();
 }
 
 void Release::found_unchanged(Page& page) {
-  page.rewritten = false;
+  page.hints.rewritten = false;
   if (!planted("reverted-store-uncounted")) ++page.reverted;
   frames_.clean(page);
 }

@@ -23,7 +23,7 @@ class Release {
   void save_version(Page& page, std::function<void()> done);
   /// Saves a dirty page, although nobody else wants it.
   bool keep(Page& page, bool urgent = true) {
-    return page.dirty == 0 || save_changes(page, page.leaving, urgent);
+    return !page.dirty() || save_changes(page, page.leaving, urgent);
   }
   /// Turns a dirty page into a debt, for a checkpoint that is saved later.
   bool snapshot(Page& page);

@@ -22,7 +22,7 @@ std::uint64_t most_opened(const Settings& settings) {
 }  // namespace
 
 void Reloader::expect(Page& page) {
-  page.regained = true;
+  page.hints.regained = true;
   if (context_.settings.tuning.reload && !page.resident() && page.version.serial != 0)
     expected_[context_.layout.shard_of(page.id)].push_back(page.id);
 }
@@ -45,7 +45,7 @@ void Reloader::begin_attempt() {
 }
 
 void Reloader::note_store(const Page& page) {
-  if (page.regained || page.epoch > 1) return;
+  if (page.hints.regained || page.epoch > 1) return;
   const Tenancy* tenancy = tenancies_.find(context_.layout.shard_of(page.id));
   if (tenancy == nullptr || page.version.generation != tenancy->view.generation) adopt_from(page.id);
 }
@@ -55,10 +55,10 @@ void Reloader::note_load(PageId id) {
   begin_attempt();
   if (!lacks_its_pages() || attempt_.orphans_loaded >= orphans_that_show_a_tile) return;
   const Page* last = table_.find(std::exchange(attempt_.last_load, id).value_or(id));
-  if (last == nullptr || last->role == Role::none || last->version.serial == 0) return;
+  if (last == nullptr || last->role() == Role::none || last->version.serial == 0) return;
   const Tenancy* tenancy = tenancies_.find(context_.layout.shard_of(last->id));
   if (tenancy == nullptr || last->version.generation == tenancy->view.generation) return;
-  const Peer owner = last->role == Role::owner ? context_.self : last->hint;
+  const Peer owner = last->role() == Role::owner ? context_.self : last->probable_owner;
   if (owner == tenancy->view.steward && ++attempt_.orphans_loaded == orphans_that_show_a_tile)
     adopt_from(last->id);
 }
@@ -117,7 +117,7 @@ bool Reloader::is_anothers(PageId id, Peer asker) {
     return !planted("adopted-over-its-readers") &&
            std::ranges::any_of(readers, [&](const auto& reader) { return covers(reader.second.pages, id); });
   }
-  if (page->role != Role::owner && page->was_owner) return page->hint != asker;
+  if (page->role() != Role::owner && page->was_owner()) return page->probable_owner != asker;
   if (asker == context_.self) return false;
   const bool reads =
       std::ranges::any_of(page->copy_set, [&](const Reader& one) { return one.tenant.peer == asker; });
@@ -173,7 +173,7 @@ void Reloader::on(const msg::Regained& answer) {
 void Reloader::go_on_loading() {
   const auto lacks = [&](PageId id) {
     const Page* page = table_.find(id);
-    return page != nullptr && page->role == Role::owner && !page->resident();
+    return page != nullptr && page->role() == Role::owner && !page->resident();
   };
   const auto awaited = [&](PageId id) {
     const Page* page = table_.find(id);

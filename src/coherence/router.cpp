@@ -19,11 +19,10 @@ constexpr Duration fresh_handoff = std::chrono::milliseconds{1};
 }  // namespace
 
 void Router::claim_if_first_owner(Page& page, const Tenancy& tenancy) {
-  if (page.was_owner || tenancy.view.steward != context_.self) return;
+  if (page.was_owner() || tenancy.view.steward != context_.self) return;
   const auto version = keeper_.first_version(page.id, tenancy.view.generation);
   if (!version) return;
-  page.role = Role::owner;
-  page.was_owner = true;
+  page.become_owner();
   page.epoch = 0;
   page.version = *version;
   page.fingerprint = {};
@@ -39,7 +38,7 @@ void Router::send(const Page& page, const Tenancy& tenancy, msg::Request request
   request.via_steward = request.via_steward || to_steward || tenancy.view.steward == context_.self;
   request.epoch = to_steward ? 0 : page.epoch;
   if (request.hops < UINT8_MAX) ++request.hops;
-  links_.send(to_steward ? tenancy.view.steward : page.hint, std::move(request));
+  links_.send(to_steward ? tenancy.view.steward : page.probable_owner, std::move(request));
 }
 
 void Router::start(Page& page, const Tenancy& tenancy, msg::Request request) {
@@ -51,14 +50,14 @@ void Router::start(Page& page, const Tenancy& tenancy, msg::Request request) {
 }
 
 void Router::launch(Page& page, const Tenancy& tenancy, msg::Request request) {
-  const bool trusted = page.hint_trusted || context_.now - page.touched_at < fresh_handoff;
+  const bool trusted = page.hints.owner_trusted || context_.now - page.hints.touched_at < fresh_handoff;
   // A steward whose keeper has moved on has no first version to offer. The reset will bring this back.
-  if (tenancy.view.steward == context_.self && page.hint == Peer{}) return;
+  if (tenancy.view.steward == context_.self && page.probable_owner == Peer{}) return;
   // A writer that has just had its turn belongs behind the queue that it handed on, so it waits there.
-  const bool had_turn =
-      request.kind == msg::Request::Kind::own && context_.now - page.touched_at < context_.lease_over(10);
+  const bool had_turn = request.kind == msg::Request::Kind::own &&
+                        context_.now - page.hints.touched_at < context_.lease_over(10);
   if (had_turn && (send_into_line(page, request) || send_to_tail(page, request))) return;
-  if (trusted && page.hint != Peer{}) return send(page, tenancy, std::move(request), false);
+  if (trusted && page.probable_owner != Peer{}) return send(page, tenancy, std::move(request), false);
   const Peer likely = guess_owner(page, request);
   if (likely == Peer{} || links_.silent(likely)) return send(page, tenancy, std::move(request), true);
   ++request.hops;
@@ -73,7 +72,7 @@ Peer Router::guess_owner(Page& page, const msg::Request& request) {
   const PageTable::Shard& shard = table_.shard_of(page);
   const bool takes = request.kind == own || (request.kind == press && page.traffic().owning != 0);
   if (takes && shard.usual_grantor_trusted) return ++context_.counters.grantors_asked, shard.usual_grantor;
-  return page.hint == Peer{} && shard.usual_owner_trusted ? shard.usual_owner : Peer{};
+  return page.probable_owner == Peer{} && shard.usual_owner_trusted ? shard.usual_owner : Peer{};
 }
 
 // Shards take turns, so that the news is spread.
@@ -89,7 +88,7 @@ void Router::forward(Page& page, const Tenancy& tenancy, msg::Request request) {
     send(page, tenancy, std::move(request), true);
     return table_.wake(page);
   }
-  if (page.epoch <= request.epoch || page.hint == context_.self || page.hint == Peer{} ||
+  if (page.epoch <= request.epoch || page.probable_owner == context_.self || page.probable_owner == Peer{} ||
       may_wait_here(page, request)) {
     return page.traffic().parked.push_back(std::move(request));
   }
@@ -165,13 +164,13 @@ std::vector<Peer> Router::note_handoff(Page& page, const msg::Request& first) {
 }
 
 void Router::learn(Page& page, Peer owner, std::uint64_t epoch) const {
-  if (page.role == Role::owner || (epoch <= page.epoch && page.hint != Peer{})) return;
-  page.hint = owner;
+  if (page.role() == Role::owner || (epoch <= page.epoch && page.probable_owner != Peer{})) return;
+  page.probable_owner = owner;
   page.epoch = epoch;
 }
 
 void Router::answered(Page& page, Peer owner, std::uint64_t epoch, std::uint8_t hops) {
-  if (page.hint == Peer{} && owner != context_.self) {
+  if (page.probable_owner == Peer{} && owner != context_.self) {
     PageTable::Shard& shard = table_.shard_of(page);
     shard.usual_owner_trusted = shard.usual_owner == owner || shard.usual_owner == Peer{};
     shard.usual_owner = owner;
@@ -180,7 +179,7 @@ void Router::answered(Page& page, Peer owner, std::uint64_t epoch, std::uint8_t 
 }
 
 void Router::granted(Page& page, Peer grantor, const msg::Grant& grant) {
-  const bool first_contact = page.hint == Peer{};
+  const bool first_contact = page.probable_owner == Peer{};
   PageTable::Shard& shard = table_.shard_of(page);
   if (grant.serial != 0) {
     // Judged by what was known at the request, since a run's pages would otherwise vouch for each other.
@@ -194,11 +193,11 @@ void Router::granted(Page& page, Peer grantor, const msg::Grant& grant) {
   // A page that moves earns trust only by coming back from where it went. A steward's hint is right now and
   // then by chance.
   if (first_contact || (shard.usual_grantor_trusted && grant.epoch != page.last_turn + 1))
-    page.hint_trusted = false;
+    page.hints.owner_trusted = false;
 }
 
 void Router::note_answer(Page& page, Peer owner, std::uint64_t epoch, std::uint8_t hops) {
-  page.hint_trusted = page.hint == owner || page.hint == Peer{};
+  page.hints.owner_trusted = page.probable_owner == owner || page.probable_owner == Peer{};
   learn(page, owner, epoch);
   ++context_.counters.requests;
   context_.counters.hops += hops;

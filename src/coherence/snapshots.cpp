@@ -29,7 +29,7 @@ std::span<const Extent> Snapshots::extents_near(const Pages& pages, PageId page)
 }
 
 void Snapshots::keep(const Page& page) {
-  if (!wanted() || page.dirty != 0 || !page.receipts.empty() || !context_.layout.in_block(page.id)) return;
+  if (!wanted() || page.dirty() || !page.receipts.empty() || !context_.layout.in_block(page.id)) return;
   const ShardId shard = context_.layout.shard_of(page.id);
   const std::uint32_t interval = context_.interval(tenancies_.find(shard)->view);
   if (page.version.interval >= interval) return;
@@ -48,7 +48,7 @@ void Snapshots::keep(const Page& page) {
   if (!has_room(memory_of(packer_.pages().size() + 1, packer_.bytes() + page_size))) return;
   packing_for_ = interval;
   packer_.add({page.id, page.version},
-              page.stashed ? page.bytes.get() : &context_.ports.memory.bytes(page.id));
+              page.stashed() ? page.bytes.get() : &context_.ports.memory.bytes(page.id));
 }
 
 void Snapshots::end_run() {

@@ -16,7 +16,7 @@ void Sweep::begin(Pays pays) {
   if (planted("early-save-is-final")) {
     for (const PageId id : to_reopen_) {
       Page* page = table_.find(id);
-      if (page != nullptr && page->access == Access::write) page->fingerprint = frames_.glance(*page);
+      if (page != nullptr && page->access() == Access::write) page->fingerprint = frames_.glance(*page);
     }
   }
   line_up_dirty_pages(pays);
@@ -35,7 +35,7 @@ void Sweep::line_up_dirty_pages(Pays pays) {
 
 Page* Sweep::undisturbed(PageId id) {
   Page* page = table_.find(id);
-  if (page == nullptr || page->role != Role::owner || !page->resident()) return nullptr;
+  if (page == nullptr || page->role() != Role::owner || !page->resident()) return nullptr;
   if (page->activity || page->ready || page->leaving) return nullptr;
   const Tenancy* tenancy = tenancies_.find(context_.layout.shard_of(id));
   return tenancy != nullptr && tenancy->state == Tenancy::State::active && !tenancy->lapsed ? page : nullptr;
@@ -79,12 +79,12 @@ void Sweep::take_run() {
   for (const PageId id : std::span{ahead_}.last(std::min(ahead_.size(), run_pages))) table_.warm(id);
   for (; !ahead_.empty() && run.size() < run_pages; ahead_.pop_back()) {
     Page* page = undisturbed(ahead_.back());
-    if (page == nullptr || page->dirty == 0 || frames_.wants_saving(*page) || frames_.held(*page)) continue;
-    if (!cutting_ && page->pushed) continue;
+    if (page == nullptr || !page->dirty() || frames_.wants_saving(*page) || frames_.held(*page)) continue;
+    if (!cutting_ && page->hints.pushed) continue;
     run.push_back(page);
-    if (page->access != Access::write) continue;
+    if (page->access() != Access::write) continue;
     if (planted("early-save-leaves-page-open") && !cutting_)
-      page->access = Access::read;
+      page->note_protected();
     else
       frames_.protect_in_passing(*page);
     to_reopen_.push_back(page->id);
@@ -100,7 +100,7 @@ void Sweep::take(Page& page) {
                      raw(id) / context_.settings.extent_pages};
   };
   if (!packer_.pages().empty() && home(packer_.pages()[0].page) != home(page.id)) close_extent();
-  if (const std::uint64_t place = page.dirty; release_.pack(page, packer_)) {
+  if (const std::uint64_t place = page.dirty_place(); release_.pack(page, packer_)) {
     place_ = std::min(place_, place);
   } else if (pays_now()) {
     debts_.pay_now(page);
@@ -123,10 +123,10 @@ void Sweep::reopen() {
   std::ranges::sort(to_reopen_);
   for (const PageId id : std::exchange(to_reopen_, {})) {
     Page* page = undisturbed(id);
-    if (page == nullptr || page->access != Access::read || !page->copy_set.empty()) continue;
-    if (!page->rewritten || !local_.may_open(*page)) continue;
+    if (page == nullptr || page->access() != Access::read || !page->copy_set.empty()) continue;
+    if (!page->hints.rewritten || !local_.may_open(*page)) continue;
     frames_.allow_writing(*page);
-    if (!page->pushed) unshared.push_back(id);
+    if (!page->hints.pushed) unshared.push_back(id);
   }
   frames_.apply();
   early_saves_.note_thaw(unshared);

@@ -67,9 +67,10 @@ Learner* Exchange::learner_of(ProcessId process) {
 
 void Exchange::wanted(ProcessId process, PageId id, Access access) {
   Page* const page = coherence_.find(id);
-  if (access == Access::write || (page != nullptr && page->role == Role::owner)) {
-    if (page != nullptr && access == Access::write && (page->role != Role::owner || !page->copy_set.empty()))
-      page->pushed = false;
+  if (access == Access::write || (page != nullptr && page->role() == Role::owner)) {
+    if (page != nullptr && access == Access::write &&
+        (page->role() != Role::owner || !page->copy_set.empty()))
+      page->hints.pushed = false;
     for (auto& [other, member] : members_) member.learner->store(id, access == Access::write);
     return;
   }
@@ -78,7 +79,7 @@ void Exchange::wanted(ProcessId process, PageId id, Access access) {
   if (learner == nullptr || (page != nullptr && page->activity && page->demand().hinted)) return;
   const bool in_strip = raw(std::exchange(last_loaded_, id)) + 1 == raw(id) && on_trial(*learner, id);
   const std::uint64_t more = !in_strip ? 0 : learner->has_tried(id) ? vouched_for_again : vouched_for;
-  if ((page == nullptr || page->role == Role::none) && !executor_.expecting(PageRun{id}))
+  if ((page == nullptr || page->role() == Role::none) && !executor_.expecting(PageRun{id}))
     learner->missing(id);
   load(*learner, id);
   for (PageId next{raw(id) + 1}; raw(next) <= raw(id) + more && on_trial(*learner, next);
@@ -90,7 +91,7 @@ void Exchange::wanted(ProcessId process, PageId id, Access access) {
 
 bool Exchange::on_trial(const Learner& learner, PageId id) {
   const Page* const page = coherence_.find(id);
-  return page != nullptr && page->role == Role::reader && !page->resident() && learner.plans_for(id);
+  return page != nullptr && page->role() == Role::reader && !page->resident() && learner.plans_for(id);
 }
 
 void Exchange::load(Learner& learner, PageId id) {
@@ -107,7 +108,7 @@ void Exchange::foreseen(ProcessId process, PageId id, Access access) {
   }
   const Page* const page = coherence_.find(id);
   Learner* const learner = learner_of(process);
-  if (learner != nullptr && (page == nullptr || page->role != Role::owner)) learner->load(id, false);
+  if (learner != nullptr && (page == nullptr || page->role() != Role::owner)) learner->load(id, false);
 }
 
 void Exchange::hinted(ProcessId process, PageRun run, Access access) {
@@ -116,9 +117,9 @@ void Exchange::hinted(ProcessId process, PageRun run, Access access) {
   for (std::uint64_t index = 0; learner != nullptr && index < run.count; ++index) {
     const PageId id{raw(run.first) + index};
     const Page* const page = coherence_.find(id);
-    if (page != nullptr && page->role == Role::owner) continue;
+    if (page != nullptr && page->role() == Role::owner) continue;
     // An owner would push a popular page to every reader by itself, where the hint has it relayed.
-    page != nullptr && (page->popular) ? learner->forget(id) : load(*learner, id);
+    page != nullptr && page->hints.popular ? learner->forget(id) : load(*learner, id);
   }
 }
 
@@ -133,8 +134,8 @@ void Exchange::declare(ProcessId process, const call::Declare& declared) {
 
 bool Exchange::handles(PageId page) const {
   if (members_.empty()) return false;
-  if (const Page* const entry = coherence_.find(page); entry != nullptr && entry->role == Role::owner)
-    return entry->pushed;
+  if (const Page* const entry = coherence_.find(page); entry != nullptr && entry->role() == Role::owner)
+    return entry->hints.pushed;
   return std::ranges::any_of(members_,
                              [&](const auto& entry) { return entry.second.learner->plans_for(page); });
 }
@@ -143,7 +144,7 @@ void Exchange::copy_invalidated(const Page& page, std::uint64_t beat) {
   if (const auto flag = flags_.find(page.id); flag != flags_.end()) flag->second = true;
   bool wanted = false;
   for (auto& [process, member] : members_)
-    wanted |= member.learner->invalidated(page.id, page.hint.node, beat);
+    wanted |= member.learner->invalidated(page.id, page.probable_owner.node, beat);
   if (!wanted) return;
   const PageGroup group = PageGroup::of(page.id);
   if (hasty_.empty() || hasty_.back().first.first != group.first) hasty_.emplace_back(group, beat + 1);
@@ -232,7 +233,7 @@ bool Exchange::catch_up() {
 void Exchange::sample(Member& member) {
   for (const PageRun run : member.importer.rest().drop) {
     const Page* const last = coherence_.find(PageId{raw(run.first) + run.count - 1});
-    if (last != nullptr && last->role == Role::reader)
+    if (last != nullptr && last->role() == Role::reader)
       member.learner->sample(last->id, coherence_.frames().glance(*last).low);
   }
 }
@@ -292,7 +293,7 @@ void Exchange::wait(ProcessId process, const call::Wait& wait) {
   }
   if (!same_round || !repeated) round.push_back(wait);
   const Page* page = coherence_.find(wait.page);
-  if (page != nullptr && page->role == Role::owner) awaited_here_.insert(wait.page);
+  if (page != nullptr && page->role() == Role::owner) awaited_here_.insert(wait.page);
 }
 
 void Exchange::beat(ProcessId process, Member& member, std::uint32_t site) {
@@ -375,8 +376,8 @@ bool Exchange::only_flags(PageId page) {
 void Exchange::waited(ProcessId process, const call::Wait& wait) {
   const auto found = members_.find(process);
   const Page* const page = coherence_.find(wait.page);
-  if (found == members_.end() || page == nullptr || page->role != Role::reader) return;
-  found->second.learner->waited(wait, page->hint.node);
+  if (found == members_.end() || page == nullptr || page->role() != Role::reader) return;
+  found->second.learner->waited(wait, page->probable_owner.node);
   if (flags_.size() >= most_flags) flags_.clear();
   flags_.try_emplace(wait.page);
   // A program that has gone on to a second flag in the page may have hundreds more to look at.
