@@ -195,6 +195,38 @@ static void leave_the_rest_alone(void) {
   MPI_Type_free(&type);
 }
 
+// In place, the root's own part is no output, so another rank may store to it while the root waits.
+static void leave_the_roots_part_alone(int listed) {
+  const int root = 1;
+  int* const roots = block + (ptrdiff_t)(root - rank) * cells;
+  const void* const from = rank == root ? MPI_IN_PLACE : &rank;
+  const int counts[ranks] = {1, 1, 1};
+  const int places[ranks] = {0, 1, 2};
+  MPI_Comm all = MPI_COMM_WORLD;
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (rank == root) block[0] = block[1] = block[2] = -1;
+  // The others come late, so that the root's call is still under way.
+  if (rank != root) MPI_Recv(NULL, 0, MPI_INT, root, 0, all, MPI_STATUS_IGNORE);
+  if (rank == 0) roots[root] = 7;
+  if (listed) MPI_Igatherv(from, 1, MPI_INT, block, counts, places, MPI_INT, root, all, &request);
+  if (!listed) MPI_Igather(from, 1, MPI_INT, block, 1, MPI_INT, root, all, &request);
+  for (int other = 0; rank == root && other < ranks; other += 2) MPI_Send(NULL, 0, MPI_INT, other, 0, all);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  CHECK(rank != root || (block[0] == 0 && block[1] == 7 && block[2] == 2));
+}
+
+static void receive_on_the_stack_too(void) {
+  int local = 0;
+  MPI_Aint places[2];
+  MPI_Datatype type = MPI_DATATYPE_NULL;
+  MPI_Get_address(&local, places);
+  MPI_Get_address(block, places + 1);
+  MPI_Type_create_hindexed_block(2, 1, places, MPI_INT, &type);
+  MPI_Type_commit(&type);
+  MPI_Sendrecv((int[]){5, 6}, 2, MPI_INT, 0, 0, MPI_BOTTOM, 1, type, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE);
+  CHECK(local == 5 && block[0] == 6);
+}
+
 static void free_a_receive(void) {
   MPI_Request request = MPI_REQUEST_NULL;
   MPI_Irecv(block, 1, MPI_INT, rank, 0, MPI_COMM_WORLD, &request);
@@ -202,7 +234,7 @@ static void free_a_receive(void) {
 }
 // NOLINTEND(clang-analyzer-optin.mpi.MPI-Checker)
 
-// Its arguments are a node's socket, and the seed or "frees".
+// Its arguments are a node's socket, and the seed, "frees" or "mixes".
 int main(int count, char** words) {
   fdsm_t* dsm = NULL;
   void* base = NULL;
@@ -211,6 +243,7 @@ int main(int count, char** words) {
   CHECK(count == 3 && fdsm_attach(words[1], &dsm) == FDSM_OK && fdsm_map(dsm, &base) == FDSM_OK);
   block = (int*)base + (ptrdiff_t)rank * cells;
   if (strcmp(words[2], "frees") == 0) free_a_receive();
+  if (strcmp(words[2], "mixes") == 0) receive_on_the_stack_too();
   seed = strtoull(words[2], NULL, 10);
   for (int number = 0; number < calls * forms; ++number) {
     struct trial trial = {.call = number % calls, .form = number / calls};
@@ -231,6 +264,8 @@ int main(int count, char** words) {
     fail("the block has what ordinary memory has");
   }
   leave_the_rest_alone();
+  leave_the_roots_part_alone(0);
+  leave_the_roots_part_alone(1);
   printf("rank %d agrees, after %ld copies by the kernel\n", rank, copies_by_kernel);
   MPI_Finalize();
   return fdsm_detach(dsm);

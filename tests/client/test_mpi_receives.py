@@ -2,6 +2,7 @@
 
 import os
 
+from known_issue import known_issue
 from user import BUILD, UserTest, attempt, cluster, socket_of
 
 MPIRUN = f"{os.environ['MPIEXEC']} --allow-run-as-root --oversubscribe --bind-to none"
@@ -27,3 +28,9 @@ class MpiReceives(UserTest):
         status, output = self.receive("frees")
         self.assertNotEqual(status, 0)
         self.assertIn("has freed the request", output)
+
+    def test_a_datatype_with_parts_on_the_stack_and_in_the_block(self):
+        status, output = self.receive("mixes")
+        self.assertTrue(status == 0 or "no room to copy" in output, output)
+        with known_issue("mpi-datatype-spans-stack"):
+            self.assertEqual(status, 0)

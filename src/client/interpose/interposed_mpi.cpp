@@ -84,11 +84,16 @@ bool receives_here(Who who, std::int64_t root, int rank, bool between_groups) {
   return true;
 }
 
+std::int64_t stride_of(std::uintptr_t type) {
+  std::int64_t first = 0;
+  std::int64_t stride = 0;
+  programs_mpi.type_extent({type, word(&first), word(&stride)});
+  return stride;
+}
+
 Parts listed_parts(const Gathering& call, const CallWords& words, int senders) {
   const std::uintptr_t types = words[call.buffer + 3];
-  std::int64_t stride = 1;
-  if (std::int64_t first = 0; call.what == What::listed)
-    programs_mpi.type_extent({types, word(&first), word(&stride)});
+  const std::int64_t stride = call.what == What::listed ? stride_of(types) : 1;
   Parts parts(static_cast<std::size_t>(senders));
   for (std::size_t sender = 0; sender < parts.size(); ++sender) {
     parts[sender] = {
@@ -122,6 +127,15 @@ std::unique_ptr<MpiLanding> land_collective(const Gathering& call, CallWords& wo
     if (call.what == What::own_share) read = run_of(int_in(counts) * senders);
     if (call.what == What::listed_share)
       read = run_of(std::accumulate(at<int>(counts), at<int>(counts) + senders, std::int64_t{0}));
+    // The rank's own part stays where it is. Copying it back would undo what has been stored there meanwhile.
+    if (call.what >= What::listed) written[static_cast<std::size_t>(rank)].count = 0;
+    if (const std::int64_t each = int_in(counts); call.what == What::one_from_each && each > 0) {
+      const std::uintptr_t type = words[call.buffer + 2];
+      written = {{.count = each * rank, .type = type},
+                 {.offset = each * (rank + 1) * stride_of(type),
+                  .count = each * (senders - rank - 1),
+                  .type = type}};
+    }
   }
   auto landing = MpiLanding::make(mpi, words[call.buffer], read, std::move(written));
   if (landing) words[call.buffer] = landing->address();
