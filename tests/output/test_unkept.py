@@ -71,6 +71,33 @@ class Unkept(ModelTest):
               _exit(fdsm_checkpoint(dsm, 1) || fdsm_detach(dsm));
             }"""), "--fresh")
 
+    def test_a_cxx_buffer_whose_sync_closes_its_file(self):
+        self.job(self.build("model.cpp", HEAD + """
+            struct Once : std::filebuf {
+              explicit Once(const char* name) { open(name, std::ios::out), sputn(name, 1); }
+              int sync() override { return close() != nullptr ? 0 : -1; }
+            };
+            int main() {
+              fdsm::Block block;
+              if (block.restore() != 0) return 0;
+              Once x{"x"}, y{"y"}, z{"z"};
+              block.checkpoint(1), die_once();
+            }"""))
+        self.assertEqual("".join(map(self.text, "xyz")), "xyz")
+
+    def test_a_cxx_buffer_that_throws_refuses_the_checkpoint(self):
+        self.job(self.build("model.cpp", HEAD + """
+            int main() {
+              fdsm_t* dsm;
+              CHECK(!fdsm_attach(nullptr, &dsm));
+              auto log = std::make_unique<std::wofstream>("log");
+              *log << L"20 \\u00b0C";
+              CHECK(fdsm_checkpoint(dsm, 1) == FDSM_INVALID && strstr(fdsm_last_error(), "/log"));
+              log.reset();
+              CHECK(!fdsm_checkpoint(dsm, 2));
+              return fdsm_detach(dsm);
+            }"""))
+
     def test_a_stream_of_a_static_cxx_library(self):
         self.job(self.build("model.cpp", ONE_STREAM, "-static-libstdc++"))
         with known_issue("unseen-stream-loses-lines"):
@@ -85,6 +112,21 @@ class Unkept(ModelTest):
             """))
         for name in "text", "binary", "both":
             self.assertEqual(self.text(name), name)
+
+    def test_python_streams_that_are_half_made_or_have_no_file(self):
+        self.job(python("""
+            import gzip, io
+            class Sink(io.RawIOBase):
+                def writable(self): return True
+                def fileno(self): raise NotImplementedError
+            if block.restore() == 0:
+                log, sink = open("log", "a"), io.BufferedWriter(Sink())
+                try:
+                    gzip.open("missing")
+                except OSError:
+                    log.write("saved"), block.checkpoint(1), die_once()
+            """))
+        self.assertEqual(self.text(), "saved")
 
     def test_a_python_childs_checkpoint_does_not_repeat_its_parents_lines(self):
         self.job(python("""

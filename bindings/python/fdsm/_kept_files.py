@@ -49,7 +49,8 @@ def _path(descriptor: int) -> bytes:
 
 
 def _descriptor(stream: io.IOBase) -> int:
-    with contextlib.suppress(OSError, ValueError, AttributeError):
+    """Negative for one that has no file, is closed or is half made, whatever it raises then."""
+    with contextlib.suppress(Exception):
         return stream.fileno()
     return -1
 
@@ -157,10 +158,12 @@ class KeptFiles:
         things = list(tracked(_is_stream)) if frozen == self._frozen else _within_reach()
         self._streams.update(_file_objects(things))
         self._frozen = frozen
-        streams = list(filter(_is_writable, list(self._streams)))
+        # Each is asked once, since other threads open and close theirs meanwhile.
+        found = [(one, _descriptor(one)) for one in list(self._streams)]
+        found = [(one, fd) for one, fd in found if (fd in paths or fd in others) and _is_writable(one)]
         # Only a restore can make a compressed file fit to go on, so there is no use in touching any other.
-        others -= {_descriptor(one) for one in streams if isinstance(one, _compressors())}
-        streams = [one for one in streams if _descriptor(one) in paths or _descriptor(one) in others]
+        others -= {fd for one, fd in found if isinstance(one, _compressors())}
+        streams = [one for one, fd in found if fd in paths or fd in others]
         for stream in sorted(streams, key=_layers, reverse=True):
             if isinstance(stream, _classes(**_WITHOUT_FLUSH)):
                 if stream.tell() != self._stream_starts.get(stream, 0):
@@ -169,7 +172,7 @@ class KeptFiles:
             try:
                 stream.flush()
             except ValueError:
-                if _is_writable(stream):
+                if _descriptor(stream) >= 0:
                     raise
             if isinstance(stream, _classes(**_ZSTD)):
                 _end_frame(stream)

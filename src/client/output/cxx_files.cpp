@@ -6,6 +6,8 @@
 #include <ios>
 #include <map>
 #include <mutex>
+#include <ranges>
+#include <vector>
 
 #include "client/connection/process.h"
 #include "client/guard/program_threads.h"
@@ -77,7 +79,11 @@ Result<> flush(FILE* file, Writer& writer) {
   }
   errno = 0;
   auto* const sync = at<int(std::uintptr_t)>(head->methods[flushing::place_of_sync]);
-  return sync(writer.buffer) == 0 ? Result<>{} : flushing::outcome_for(name, errno);
+  try {
+    return sync(writer.buffer) == 0 ? Result<>{} : flushing::outcome_for(name, errno);
+  } catch (const std::exception& error) {
+    return fail("cannot flush " + name + ": " + error.what());
+  }
 }
 
 FILE* file_at(long address) { return *at<FILE*>(static_cast<std::uintptr_t>(address)); }
@@ -113,8 +119,13 @@ long move(std::uintptr_t function, long buffer, long other) {
 Result<> flush_all() {
   const std::lock_guard lock{writers().mutex};
   Result<> result;
-  for (auto& [file, writer] : writers().of_file) {
-    if (Result<> flushed = flush(file, writer); result) result = std::move(flushed);
+  // A sync() of the program's own may close and open files.
+  auto& of_file = writers().of_file;
+  const auto keys = std::views::keys(of_file);
+  for (FILE* const file : std::vector(keys.begin(), keys.end())) {
+    const auto found = of_file.find(file);
+    if (found == of_file.end()) continue;
+    if (Result<> flushed = flush(file, found->second); result) result = std::move(flushed);
   }
   return result;
 }
