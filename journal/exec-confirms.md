@@ -18,7 +18,7 @@ So a process with unconfirmed stores carried a mark in its soft `RLIMIT_LOCKS`. 
 ## The design
 
 - Only a process that answers for stores waits: one that has attached or stored, in a family with something unconfirmed. A child that is forked only to run a command goes straight on, even in a rank. Its node says in the channel whether it has stored.
-- A process that maps the block syncs through that link, which is safe in a signal handler. Any other opens a link for the purpose. It may have closed its descriptors or failed to detach, and another thread may be freeing its handles.
+- A process that maps the block syncs through that link, which is safe in a signal handler: the request is encoded ahead, and its 4 KiB caller is kept off the stack. Any other opens a link for the purpose, which allocates, and so hangs in a handler that has interrupted `malloc`. It may have closed its descriptors or failed to detach, and another thread may be freeing its handles.
 - Other threads may store during the sync. Those stores race with the `exec`, which kills their threads, so nothing was promised for them.
 - The family's descriptor and the node's copy of it stay. So the next program still answers for what relatives store later.
 

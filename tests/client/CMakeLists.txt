@@ -67,6 +67,7 @@ fdsm_user_test(client_detach test_detach.py)
 fdsm_user_test(client_orphans test_orphans.py)
 fdsm_user_test(client_pins test_pins.py PROCESSORS 1)
 fdsm_user_test(client_stopped_clock test_stopped_clock.py)
+fdsm_user_test(client_exec_in_handlers test_exec_in_handlers.py PROCESSORS 1)
 fdsm_user_test(client_gpus test_gpus.py PROCESSORS 1)
 
 find_package(MPI QUIET COMPONENTS C)

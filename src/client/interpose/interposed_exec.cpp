@@ -6,10 +6,12 @@
 
 #include <cstdarg>
 
+#include "channel/encoding.h"
 #include "client/commands.h"
 #include "client/connection/caller.h"
 #include "client/connection/confirmation.h"
 #include "client/farewell.h"
+#include "client/interpose/bounce.h"
 #include "client/interpose/interposed.h"
 #include "client/mapping.h"
 
@@ -27,10 +29,26 @@ constinit Next<int(int, const char*, Strings, Strings, int)> next_execveat{"exec
   look_up_early(next_execve, next_execvpe, next_fexecve, next_execveat);
 }
 
+// Encoded ahead, since that allocates, and a signal's handler may have interrupted malloc.
+constinit Channel::Payload sync_payload{};
+constinit Request sync_request{};
+[[gnu::constructor(101)]] void encode_sync() { sync_request = encode_call(call::Sync{}, sync_payload); }
+
+Request put_sync(Channel::Payload& payload) {
+  std::copy_n(sync_payload.begin(), sync_request.length, payload.begin());
+  return sync_request;
+}
+
 bool syncs(NodeLink& link) {
+  // A signal's handler may have too little stack for a caller, and cannot use the heap.
+  const Scratch room{sizeof(Caller)};
+  if (room.data() == nullptr) end_process("it called exec, and has no memory to confirm its family's stores");
   const auto whole = Caller::Whole::to_the_end(link);
   Confirmation confirmation;
-  return confirmation.end_with(raw(Caller{link, {}}.make(call::Sync{}))) == raw(Outcome::ok);
+  auto* const caller = new (room.data()) Caller{link, {}};
+  const Outcome outcome = caller->one(put_sync, [](const Channel::Payload&) {}, Caller::Pool::all).outcome;
+  caller->~Caller();
+  return confirmation.end_with(raw(outcome)) == raw(Outcome::ok);
 }
 
 /// Another thread may be detaching any handle of the program's, so a process with no mapping opens its own.
