@@ -93,7 +93,7 @@ class Copies(CopyTest):
             time.sleep(0.05)
         status, output = attempt(FDSM, "status", "--dir", self.original, "--wait", 5)
         self.assertNotEqual(status, 0, output)
-        self.assertRegex(output, r"(unheard|down|silent) +node 1\b")
+        self.assertRegex(output, r"(unheard|missing) +node 1\b")
 
     def test_one_node_of_a_copy_that_has_gone_on_does_not_change_the_original(self) -> None:
         with cluster(self.branch):
