@@ -1,0 +1,89 @@
+"""Where a job goes on with other code or inputs, or takes its own work for such a change."""
+
+import os
+import sys
+import unittest
+from pathlib import Path
+
+from jobs import steps
+from known_issue import known_issue
+from test_builds import KILL, BuildTest
+from test_input_files import InputTest
+from user import attempt, run
+
+LOAD = "import ctypes; module = ctypes.CDLL({!r}); module.add(); "
+# It is killed in each of its two phases.
+PHASES = """
+import _ctypes, ctypes, fdsm, os, shutil
+block, module = fdsm.attach(), None
+for step in range(block.restore() + 1, 7):
+    if step % 3 == 1:
+        module = module and _ctypes.dlclose(module._handle)
+        shutil.copy("old/libadd.so" if step == 1 else "new/libadd.so", "draft")
+        os.rename("draft", "phase.so")
+    module = module or ctypes.CDLL("./phase.so")
+    block.checkpoint(step)
+    if step % 3 == 2:
+        os.kill(os.getpid(), 9)
+"""
+
+
+class ModulesAndFiles(InputTest):
+    def setUp(self):
+        super().setUp()
+        for folder, add in ("old", 1), ("new", 100):
+            os.mkdir(folder)
+            Path("add.c").write_text(f"long add(void) {{ return {add}; }}")
+            run("cc", "-shared", "-fPIC", "add.c", "-o", f"{folder}/libadd.so")
+
+    def restarted(self, at_start, in_step, meanwhile):
+        program = sys.executable, "model.py", at_start, in_step
+        status, output = attempt("env", f"MEANWHILE={meanwhile}", *self.command(1), *program)
+        self.assertIn("restart 1", output)
+        return status, steps("total", output)
+
+    def test_one_that_is_closed_again_within_a_step_should_be_compared(self):
+        use = LOAD.format("old/libadd.so") + "import _ctypes; _ctypes.dlclose(module._handle)"
+        result = self.restarted("", use, "mv new/libadd.so old")
+        with known_issue("unseen-library-changes"):
+            self.assertEqual(result, (1, []))
+
+    def test_so_should_one_that_was_installed_after_the_rank_had_started(self):
+        install = "first and (__import__('time').sleep(0.1), os.utime('old/libadd.so')); "
+        result = self.restarted(install + LOAD.format("old/libadd.so"), "", "mv new/libadd.so old")
+        with known_issue("unseen-library-changes"):
+            self.assertEqual(result, (1, []))
+
+    def test_and_an_optional_input_that_appears(self):
+        read = "import contextlib\nwith contextlib.suppress(OSError): open('more')"
+        result = self.restarted(read, "", "echo 2 >more")
+        with known_issue("unseen-input-changes"):
+            self.assertEqual(result, (1, []))
+
+    def test_a_file_that_its_own_command_rewrites_should_not_end_it(self):
+        result = self.restarted("open('file').read()", "os.system(f'echo {step} >file')", "")
+        with known_issue("own-work-ends-job"):
+            self.assertEqual(result, (0, [5]))
+
+    def test_nor_should_a_module_that_it_makes_for_each_phase_and_reuses_after_a_restart(self):
+        Path("model.py").write_text(PHASES)
+        status, output = attempt(*self.command(1), sys.executable, "model.py")
+        self.assertIn("restart 2", output)
+        with known_issue("own-work-ends-job"):
+            self.assertEqual(status, 0, output)
+
+
+class Programs(BuildTest):
+    def test_one_that_its_wrapper_finds_in_another_folder_should_be_compared(self):
+        run("cc", "program.c", *self.flags, "-o", "lib/program")
+        run("cc", "-O1", "program.c", *self.flags, "-o", "other/program")
+        os.symlink("lib", "current")
+        wrapper = "sh", "-c", "exec current/program"
+        result = self.job(event=f"ln -sfn other current; {KILL}", program=wrapper)
+        self.assertIn("restart 1", result[1])
+        with known_issue("moved-program-not-compared"):
+            self.assert_refused("build of program", result)
+
+
+if __name__ == "__main__":
+    unittest.main()
