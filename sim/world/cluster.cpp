@@ -86,6 +86,22 @@ bool Cluster::becomes_whole(NodeId node, Duration limit) {
   return *whole;
 }
 
+// Only its deadline keeps a rank from that page, and a deaf thread or a frozen clock would not heed it.
+void Cluster::require_attempt_over(const Machine& user, Machine& other, PageId page, Access access) {
+  const FakeMemory::Page* held = other.memory().frame(page);
+  if (held == nullptr || held->access < access || other.memory().usable(page, access) != nullptr) return;
+  for (const Process* process : other.processes()) {
+    const std::uint32_t attempt = process->attempt_and_rank.first;
+    // Before then no keeper need have heard of the rank, and its own node ends the attempt once it runs.
+    const bool known = other.memory().deadline() >= process->joined_at + settings_.lease;
+    if (attempt == 0 || !known || !held->users.contains(process)) continue;
+    world_.count("uses of a page past a rank's copy");
+    world_.require(attempt <= user.engine().era().ended,
+                   "containment: node {} uses page {} past a rank of node {}, whose attempt goes on",
+                   raw(user.id()), raw(page), raw(other.id()));
+  }
+}
+
 void Cluster::require_exclusive(const Machine& user, PageId page, Access access) {
   const Access conflicting = access == Access::write ? Access::read : Access::write;
   for (const NodeId holder : holders_[page]) {
@@ -94,6 +110,7 @@ void Cluster::require_exclusive(const Machine& user, PageId page, Access access)
     world_.require(!other.memory().entrusted(page, conflicting),
                    "ownership: node {} and a rank of node {} can both use page {}, and one can write it",
                    raw(user.id()), raw(other.id()), raw(page));
+    require_attempt_over(user, other, page, conflicting);
     const FakeMemory::Page* held = other.memory().usable(page, conflicting);
     if (held == nullptr) continue;
     world_.require(!held->saved && std::ranges::none_of(other.processes(), &Process::maps),

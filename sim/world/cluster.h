@@ -58,6 +58,7 @@ class Cluster {
   std::function<void(Machine&, PageId)> before_protect;
 
  private:
+  void require_attempt_over(const Machine& user, Machine& other, PageId page, Access access);
   Machine& add_machine(std::optional<Host> place = {});
   void announce_hosts();
 

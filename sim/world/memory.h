@@ -70,6 +70,7 @@ class FakeMemory final : public Memory {
   /// Some rank has that access now, beyond the node's own.
   [[nodiscard]] bool entrusted(PageId page, Access access);
 
+  [[nodiscard]] Time deadline() const { return deadline_; }
   /// Its deadline has passed.
   [[nodiscard]] bool stopped(const Process& process) const;
   /// The page, if a program that tried now would get that access without waiting.

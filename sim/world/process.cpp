@@ -27,6 +27,7 @@ void Process::join(Membership membership) {
   machine_.trace("process {} is rank {} of attempt {}", raw(id_), membership.rank, membership.attempt);
   rank_ = true;
   attempt_and_rank = {membership.attempt, membership.rank};
+  joined_at = machine_.clock();
   machine_.input().join(id_, std::move(membership));
 }
 

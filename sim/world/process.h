@@ -84,6 +84,7 @@ class Process {
   LateCalls late_openings;
   LateCalls late_mappings;
   std::pair<std::uint32_t, std::uint32_t> attempt_and_rank;
+  Time joined_at{};            ///< By its host's clock.
   std::unique_ptr<Desk> desk;  ///< If it may meet on lanes.
   /// Names the stores that it was fenced for.
   std::optional<Time> lost_stores;

@@ -43,7 +43,10 @@ class Invalidation {
   };
   struct Eviction {
     std::uint8_t seats = 0;
+    Time began = never;
     Time asked_at{};
+    bool released = false;  ///< As in msg::Evicted, from any keeper.
+    std::uint32_t attempt = 0;
   };
 
   void send(const Page& page, const Tenancy& tenancy, const Round& round, const Reader& to,

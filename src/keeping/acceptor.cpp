@@ -188,7 +188,14 @@ void Keeper::answer_recall(ShardId id, const KeptShard& kept, NodeId to, Generat
   if (planted("lock-freed-under-an-earlier-lease") ||
       context_.now > kept.served_since + context_.lease_with_drift())
     answer.served = kept.served.generation;
+  const auto pass_over = [&](Peer peer, std::uint64_t number = 0) {
+    if (const std::uint32_t attempt = links_.attempt_of(peer))
+      answer.passed_over.push_back({{peer, number}, attempt});
+  };
+  if (!planted("subscribers-passed-in-silence"))
+    std::ranges::for_each(subscribers_.passed_over(id), pass_over);
   for (const auto& [tenant, registration] : kept.tenants) {
+    if (registration.ran_out()) pass_over(tenant, registration.number);
     if (registration.state == Registration::State::released) {
       answer.released.push_back({tenant, registration.number});
     } else if (registration.state == Registration::State::run_out && registration.writer) {

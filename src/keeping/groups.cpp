@@ -95,6 +95,7 @@ std::size_t Groups::place_of(NodeId node) const {
 std::size_t Groups::group_of(NodeId node) const { return place_of(node) % count(); }
 
 int Groups::closeness(const Seats& seats) const {
+  if (planted("keepers-close-in-the-list")) return 0;
   std::array<std::size_t, keeper_count> row{};
   std::ranges::transform(seats, row.begin(), [&](const Seat& seat) { return place_of(seat.node); });
   std::ranges::sort(row);

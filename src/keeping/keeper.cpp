@@ -339,7 +339,9 @@ void Keeper::on(Peer from, const msg::Evict& evict) {
   }
   if (planted("eviction-convicts")) links_.close_session(evict.tenant.peer, registration.session);
   if (registration.number > evict.tenant.number || over(evict.tenant.peer, registration)) {
-    links_.post(from.node, msg::Evicted{evict.shard, evict.generation, evict.tenant});
+    const bool ran_out = registration.ran_out() || subscribers_.ran_out(evict.tenant.peer);
+    links_.post(from.node, msg::Evicted{evict.shard, evict.generation, evict.tenant, has_left,
+                                        ran_out ? links_.attempt_of(evict.tenant.peer) : 0});
   }
 }
 

@@ -21,6 +21,9 @@ struct Registration {
   std::uint32_t attempt = 0;
   bool writer = false;
   enum class State : std::uint8_t { live, released, run_out } state = State::live;
+
+  /// And it was not refused before it had a lease.
+  [[nodiscard]] bool ran_out() const { return state == State::run_out && session != 0; }
 };
 
 struct KeptShard {

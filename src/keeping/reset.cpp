@@ -297,6 +297,7 @@ void Reset::try_sealing() {
   if (!all_heard && !waited_for_stragglers()) return;
 
   end_lost_attempts();
+  if (!planted("reset-passes-a-reader") && !absentees_.settle()) return;
   if (replacement_ && !cold_ && !joint_ && members_.back().answered()) {
     // The four keepers that stay are in both sets, and three of them are a majority of each.
     std::swap(members_[replacement_->seat], members_.back());
@@ -320,14 +321,20 @@ void Reset::try_sealing() {
 void Reset::end_lost_attempts() {
   if (planted("attempt-outlives-lost-rank")) return;
   Era era;
-  for (const Member& member : members_) {
-    for (const msg::Recalled::Loss& loss : member.recalled.lost) {
-      const bool released = std::ranges::any_of(members_, [&](const Member& other) {
-        return std::ranges::any_of(other.recalled.released, [&](const Tenant& tenant) {
-          return tenant.peer == loss.tenant.peer && tenant.number >= loss.tenant.number;
-        });
+  lapsed_.clear();
+  const auto has_released = [&](const Tenant& missed) {
+    return std::ranges::any_of(members_, [&](const Member& other) {
+      return std::ranges::any_of(other.recalled.released, [&](const Tenant& tenant) {
+        return tenant.peer == missed.peer && tenant.number >= missed.number;
       });
-      if (released && !planted("lock-freed-on-a-minority-lapse")) continue;
+    });
+  };
+  for (const Member& member : members_) {
+    for (const auto& [tenant, attempt] : member.recalled.passed_over) {
+      if (tenant.number == 0 || !has_released(tenant)) absentees_.add(tenant.peer, attempt);
+    }
+    for (const msg::Recalled::Loss& loss : member.recalled.lost) {
+      if (has_released(loss.tenant) && !planted("lock-freed-on-a-minority-lapse")) continue;
       era.ended = std::max(era.ended, loss.attempt);
       if (!cold_ && member.recalled.served == base_.generation)
         lapsed_.push_back(loss.tenant.peer.incarnation);

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "keeping/absentees.h"
 #include "keeping/finder.h"
 #include "keeping/mending.h"
 #include "keeping/shelf.h"
@@ -27,6 +28,7 @@ class Reset {
   void on(Peer from, const msg::Recalled& recalled);
   void on(Peer from, msg::Sealed sealed);
   void on(Peer from, const msg::Accepted& accepted);
+  void on(Peer from, const msg::Left& left) { absentees_.on(from, left); }
   template <class Answer>
   void on_mending(Peer from, const Answer& answer) {
     if (mending_) mending_->on(from, answer);
@@ -130,6 +132,7 @@ class Reset {
   const ShardId shard_;
   const View base_;
   View view_;
+  Absentees absentees_{context_, links_, shard_, base_.generation};
   std::optional<Replacement> replacement_;
   const bool gathers_;  ///< As in msg::Recall.
   const Duration rush_;

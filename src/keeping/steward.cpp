@@ -98,7 +98,8 @@ std::optional<Replacement> Steward::replacement(ShardId shard, Duration early) {
         break;
       }
       ++(links_.away_for(candidate) < context_.timing.interest ? awaited : silent);
-      if (awaited > calls_for_a_silent_host * silent) break;
+      if (planted("candidates-called-in-turn") ? awaited != 0 : awaited > calls_for_a_silent_host * silent)
+        break;
     }
   }
   return std::nullopt;
@@ -543,6 +544,10 @@ void Steward::on(Peer from, msg::Sealed sealed) {
 
 void Steward::on(Peer from, const msg::Accepted& accepted) {
   if (Reset* reset = reset_of(accepted.shard)) reset->on(from, accepted);
+}
+
+void Steward::on(Peer from, const msg::Left& left) {
+  if (Reset* reset = reset_of(left.shard)) reset->on(from, left);
 }
 
 void Steward::on(Peer from, const msg::Fetched& fetched) {

@@ -24,6 +24,7 @@ class Steward {
   void on(Peer from, const msg::Accepted& accepted);
   void on(Peer from, const msg::Fetched& fetched);
   void on(Peer from, const msg::Mended& mended);
+  void on(Peer from, const msg::Left& left);
   /// Looks at that shard in this turn, without waiting for the tick.
   void notice(ShardId shard) { noticed_.insert(shard); }
 

@@ -27,8 +27,7 @@ bool Subscribers::recall(ShardId shard, const std::function<bool(NodeId)>& too_s
   }
   bool done = true;
   for (auto& [peer, subscriber] : subscribers_) {
-    const bool has_left = subscriber.confirmed >= edition && std::ranges::count(subscriber.held, shard) == 0;
-    if (has_left || over(peer, subscriber)) continue;
+    if (subscriber.has_left(shard, edition) || over(peer, subscriber)) continue;
     done = false;
     if (too_slow(peer.node)) links_.close_session(peer, subscriber.session);
   }
@@ -42,6 +41,24 @@ bool Subscribers::evict(const Tenant& tenant) {
   return true;
 }
 
+bool Subscribers::ran_out(Peer peer) const {
+  const auto entry = subscribers_.find(peer);
+  return entry != subscribers_.end() && entry->second.ran_out();
+}
+
+std::vector<Peer> Subscribers::passed_over(ShardId shard) const {
+  std::vector<Peer> peers;
+  const auto entry = entries_.find(shard);
+  if (entry == entries_.end() || entry->second.edition == 0) return peers;
+  const std::uint64_t edition = entry->second.edition;
+  for (const auto& [peer, subscriber] : subscribers_) {
+    // One that has come back passes for having confirmed everything.
+    if (subscriber.resumed >= edition || (subscriber.ran_out() && !subscriber.has_left(shard, edition)))
+      peers.push_back(peer);
+  }
+  return peers;
+}
+
 void Subscribers::take(Peer from, const msg::Subscribe& request) {
   Subscriber& subscriber = subscribers_[from];
   if (request.number < subscriber.number + (subscriber.state == Subscriber::State::ended ? 1 : 0)) return;
@@ -51,6 +68,7 @@ void Subscribers::take(Peer from, const msg::Subscribe& request) {
 
   // Only a list that is sent from now on can give it a lease.
   if (over(from, subscriber)) {
+    if (subscriber.ran_out()) subscriber.resumed = edition_;
     subscriber.state = Subscriber::State::live;
     subscriber.confirmed = edition_;
     subscriber.held.clear();

@@ -20,6 +20,10 @@ class Subscribers {
   [[nodiscard]] bool recall(ShardId shard, const std::function<bool(NodeId)>& too_slow);
   /// False while it may be reading. Otherwise no list will serve that tenancy, or an earlier one, again.
   [[nodiscard]] bool evict(const Tenant& tenant);
+  /// Its subscription has run out, and was not given up.
+  [[nodiscard]] bool ran_out(Peer peer) const;
+  /// Those whose subscriptions ran out before they had confirmed that shard's recall.
+  [[nodiscard]] std::vector<Peer> passed_over(ShardId shard) const;
 
   void take(Peer from, const msg::Subscribe& request);
   /// Sends that node the list in this turn, if it subscribes.
@@ -48,10 +52,16 @@ class Subscribers {
     std::uint64_t has = 0;        ///< The edition that it last named.
     std::uint64_t confirmed = 0;  ///< It reads no shard that had left the list by this one,
     std::vector<ShardId> held;    ///< but for these.
+    std::uint64_t resumed = 0;    ///< The edition at which it last came back after running out.
     std::uint64_t urged = 0;      ///< The last that it was asked to confirm.
     Time urged_at{};
     bool asks = false;
     std::vector<ShardId> lacks;  ///< Their views.
+
+    [[nodiscard]] bool ran_out() const { return state == State::run_out && session != 0; }
+    [[nodiscard]] bool has_left(ShardId shard, std::uint64_t edition) const {
+      return confirmed >= edition && std::ranges::count(held, shard) == 0;
+    }
   };
 
   /// Ends the subscription if its lease has run out.

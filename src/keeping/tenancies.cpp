@@ -324,6 +324,15 @@ void Tenancies::on(Peer from, const msg::Vacate& vacate) {
   this->vacate(vacate.shard);
 }
 
+void Tenancies::on(Peer from, const msg::Leave& leave) {
+  if (const Tenancy* tenancy = find(leave.shard);
+      tenancy != nullptr && tenancy->bound() && tenancy->view.generation <= leave.generation) {
+    if (tenancy->state == State::active) vacate(leave.shard);
+    if (holdings(leave.shard).visible) return;
+  }
+  links_.post(from.node, msg::Left{leave.shard, leave.generation});
+}
+
 void Tenancies::vacate(ShardId shard) {
   Tenancy* tenancy = tenancies_[raw(shard)].get();
   if (tenancy == nullptr || tenancy->state == State::vacating) return;
@@ -342,6 +351,15 @@ void Tenancies::ask_again(ShardId shard, NodeId keeper) {
 }
 
 bool Tenancies::advance() {
+  if (std::exchange(attempt_, context_.attempt) != context_.attempt) {
+    ranks_since_ = context_.now;
+    // Until its keepers have answered, any long pause ends the attempt.
+    for (const ShardId shard : shards_) {
+      if (find(shard)->resting) continue;
+      calm_until_[raw(shard)] = Time{};
+      for (const Seat& seat : find(shard)->view.seats) links_.ping(seat.node);
+    }
+  }
   bool worked = !outdated_.empty();
   for (const ShardId shard : std::exchange(outdated_, {})) vacate(shard);
   if (std::exchange(clock_ran_until_, links_.clock_ran_until()) != links_.clock_ran_until()) {
@@ -450,6 +468,11 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   if (now - tenancy.asked_at >= (hurry ? context_.timing.reply : context_.timing.interest) + grace / 2)
     ask(shard, tenancy, false);
   if (tenancy.active_since == Time{}) return;
+
+  // Its keepers may never have heard that this node has ranks, and would pass it over without a thought.
+  if (attempt_ != 0 && tenancy.expiry < std::min(now, ranks_since_ + context_.timing.lease) &&
+      !planted("unheard-rank-runs-on") && holdings(shard).visible)
+    context_.learn({.ended = attempt_});
 
   // A short lapse only stops programs. After that the shard's pages are hidden, so that they can go on.
   const bool lapsed = tenancy.expiry + context_.lease_over(6) + context_.grace < now;

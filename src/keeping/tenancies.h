@@ -104,6 +104,7 @@ class Tenancies {
   void on(Peer from, const msg::Registered& registered);
   void on(Peer from, const msg::Vacate& vacate);
   void on(Peer from, const msg::Listing& listing);
+  void on(Peer from, const msg::Leave& leave);
   /// A keeper that could not register this node may be able to now.
   void ask_again(ShardId shard, NodeId keeper);
   /// True if it did anything.
@@ -163,6 +164,8 @@ class Tenancies {
   Time next_count_{};
   Time roams_until_{};
   std::uint64_t hidden_pages_ = 0;  ///< By the rests of this tick.
+  std::uint32_t attempt_ = 0;
+  Time ranks_since_{};  ///< Every batch from then on has named that attempt.
   Time deadline_{};
   Time next_report_{};
 };

@@ -93,6 +93,7 @@ Batch Links::header(Link& link, Path path, bool prompt, bool wants_answer, bool 
               .host_list = self_.host_list,
               .disowns = context_.host(link.node).lost,
               .era = context_.era,
+              .attempt = context_.attempt,
               .stake = restart_cost_.stake(),
               .keeping = self_.keeping,
               .slow_disk = slow_disk(context_.self.node),

@@ -37,6 +37,7 @@ bool Links::meet(Peer peer, Link& link) {
     peer_restarted_ = true;
   }
   link.incarnation = peer.incarnation;
+  link.attempt = 0;
   link.keeping = true;
   link.settled = {};
   link.numbered.rewind();
@@ -185,6 +186,7 @@ void Links::receive(Batch batch) {
 
 void Links::take_heartbeat(const Batch& batch, Link& link) {
   link.outlived = std::max(link.outlived, batch.outlived);
+  link.attempt = std::max(link.attempt, batch.attempt);
   any_outlived_ = any_outlived_ || link.outlived != Incarnation{};
   if (batch.sent_at >= link.lease.echo()) {
     link.keeping = batch.keeping;
@@ -264,7 +266,7 @@ void Links::pass_on(Batch batch) {
   const NodeId next = batch.to.node;
   if (batch.way == Way::direct || raw(next) >= context_.hosts.size()) return;
   // Its echo would vouch for a way that leads back here, and batches that took it would then go round.
-  if (batch.from.node == context_.self.node) return;
+  if (batch.from.node == context_.self.node && !planted("own-batch-passed-on")) return;
   const bool first_hop = batch.via == context_.self.node && batch.waypoints.empty();
   if (batch.way == Way::gateway && batch.detours == 0) {
     ++context_.counters.batches_as_gateway;

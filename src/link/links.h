@@ -108,6 +108,8 @@ class Links {
   [[nodiscard]] Duration grace(NodeId node) const;
   /// How long after its lease it keeps its pages and locks: for that reason, or because its job waits for it.
   [[nodiscard]] Duration patience(NodeId node, Time awaited_since = never) const;
+  /// The attempt of which it has ranks, or zero if it has none or that has ended.
+  [[nodiscard]] std::uint32_t attempt_of(Peer peer) const;
   /// As Context::spare.
   [[nodiscard]] bool spare(NodeId node) const;
   /// Some keeper has let its lease run out, or a tenant has found no way to it.
@@ -173,7 +175,8 @@ class Links {
     Clocks clocks;
     Patience patience;
     JobPatience job_patience;
-    bool waited_for = false;  ///< Only that keeps its session open.
+    std::uint32_t attempt = 0;  ///< As in Batch.
+    bool waited_for = false;    ///< Only that keeps its session open.
     QueueDelay queue_delay;
     bool tenant = false;  ///< It has registered here, and its session may still be running.
 

@@ -20,6 +20,13 @@ Peer Links::peer(NodeId node) const {
 
 bool Links::superseded(Peer peer) const { return peer.incarnation < this->peer(peer.node).incarnation; }
 
+std::uint32_t Links::attempt_of(Peer peer) const {
+  const Link* link = find(peer.node);
+  if (link == nullptr || link->incarnation != peer.incarnation) return 0;
+  const std::uint32_t attempt = link == &self_ ? context_.attempt : link->attempt;
+  return attempt > context_.era.ended ? attempt : 0;
+}
+
 bool Links::superseded_before(Peer peer, Time time) const {
   return superseded(peer) && find(peer.node)->lease.met_at() < time;
 }

@@ -84,7 +84,9 @@ TEST_F(DirectStrips, ASyncCoversWhatCameByAnImportThatHasEnded) {
 TEST_F(DirectStrips, ARankWhoseNodeIsPausedLoadsNothingPastTheLease) {
   store_and_send(20);
   reader().machine().pause();
-  ASSERT_TRUE(story.store(writer(), 21, 60s));
+  ASSERT_FALSE(story.store(writer(), 21, 10 * Story::lease));
+  ASSERT_TRUE(writer().fenced());
+  ASSERT_EQ(story.cluster().total(&Counters::evictions), 1U);
   EXPECT_EQ(story.load(reader()), std::nullopt);
 }
 

@@ -55,6 +55,9 @@ struct Recalled {
     std::uint32_t attempt = 0;
   };
   std::vector<Loss> lost;
+  /// Nodes with ranks that may have been reading the shard when their leases ran out. Subscribers have number
+  /// 0.
+  std::vector<Loss> passed_over;
   /// The reset that this incarnation sealed for as a newcomer, if any, and the open view's seats before it.
   Generation seated_by{};
   Seats seats_before{};

@@ -98,6 +98,20 @@ struct Evicted {
   ShardId shard{};
   Generation generation{};
   Tenant tenant;
+  bool released = false;      ///< It has said that it holds nothing.
+  std::uint32_t attempt = 0;  ///< Of its ranks, if instead its lease here has run out.
+};
+
+/// From a steward, to a node with ranks whose lease some keeper has let run out.
+struct Leave {
+  ShardId shard{};
+  Generation generation{};
+};
+
+/// Its programs can see no page of that generation or an earlier one, and never will again.
+struct Left {
+  ShardId shard{};
+  Generation generation{};
 };
 
 /// No route leads from the sender to that tenant. If it still has its lease, only a reset can help.
@@ -113,7 +127,7 @@ struct Urged {
 };
 
 using Tenancies = boost::mp11::mp_list<Register, Registered, Opened, Vacate, Release, Evict, Evicted,
-                                       Unreachable, Urged, Subscribe, Listing>;
+                                       Unreachable, Urged, Subscribe, Listing, Leave, Left>;
 
 }  // namespace msg
 }  // namespace fdsm
