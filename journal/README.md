@@ -113,6 +113,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Stragglers, drains and a view of the job](stragglers.md) | current |
 | [An archive of checkpoints](archive.md) | current |
 | [A restart runs the same build](a-restart-runs-the-same-build.md) | current |
+| [Inputs are compared before every attempt](inputs-before-every-attempt.md) | current |
 
 ## The library
 
@@ -135,6 +136,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [One value for each name](one-value-for-each-name.md) | current |
 | [Output files when a host is lost, or hosts share one](output-of-lost-hosts.md) | current |
 | [Rehearsals](rehearsal.md) | current |
+| [Kept files: record what they were, and never what was done to them](kept-prefixes.md) | current |
 
 ## Arrays and dumps
 
@@ -155,3 +157,4 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [A quick loop](quick-loop.md) | current |
 | [Auditing lending](auditing-lending.md) | current |
 | [Stories that passed by their seed](lucky-stories.md) | current |
+| [Marks, transcripts and a page's states](marks-transcripts-states.md) | current |

@@ -337,7 +337,7 @@ class Names(ScriptTest):
             (self.folder / "name").write_text("sum")
             self.assertIn("has 2.0", self.job(code, "--continue", ranks=1))
 
-    def test_nor_should_it_after_an_earlier_rename_was_refused_and_taken_back(self):
+    def test_nor_does_it_after_an_earlier_rename_was_refused_and_taken_back(self):
         code = """
             step = block.restore(); block.protect(open("name").read(), u := numpy.zeros(1))
             u += 1; block.checkpoint(step + 1); print("has", u[0]); sys.exit(3)
@@ -347,8 +347,8 @@ class Names(ScriptTest):
             self.assertIn(words, self.failed_job(code, "--continue", ranks=1))
         (self.folder / "name").write_text("total")
         output = self.failed_job(code, "--resume", ranks=1)
-        with known_issue("old-refusal-vouches"):
-            self.assertNotIn("has 1.0", output)
+        self.assertNotIn("has 1.0", output)
+        self.assertIn("lacks variable 'total', and has", output)
 
     ROUTINES = """
         names, sums = ("rare", "late", "later"), {}

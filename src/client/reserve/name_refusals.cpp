@@ -38,6 +38,10 @@ bool NameRefusals::is_overruled(Kind kind, const job::JobRecord& job) const {
   return job.resumed && of_earlier_run(kind, job) != nullptr;
 }
 
+bool NameRefusals::is_overruled(Kind kind, const job::JobRecord& job, std::uint64_t step) const {
+  return is_overruled(kind, job) && of_earlier_run(kind, job)->step == step;
+}
+
 bool NameRefusals::stands(Kind kind, const job::JobRecord& job, std::uint64_t step) const {
   const Note* note = of_earlier_run(kind, job);
   return !job.resumed && note != nullptr && note->step == step;

@@ -16,6 +16,8 @@ class NameRefusals {
                                          Timeout timeout);
 
   [[nodiscard]] bool is_overruled(Kind kind, const job::JobRecord& job) const;
+  /// A refused rename is of one checkpoint's names, so its leave ends with that checkpoint.
+  [[nodiscard]] bool is_overruled(Kind kind, const job::JobRecord& job, std::uint64_t step) const;
   /// An earlier run of the job has met it after the checkpoint of `step`, and this one has no leave.
   [[nodiscard]] bool stands(Kind kind, const job::JobRecord& job, std::uint64_t step) const;
 
