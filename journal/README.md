@@ -91,6 +91,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Shortening the wait after a failure](recovery-time.md) | current |
 | [A node's memory](memory.md) | current |
 | [Keepers stay apart in the host list](spread-in-the-list.md) | current |
+| [Whoever passes over a rank's node first ends its attempt](passing-over-a-rank.md) | current |
 
 ## Jobs
 

@@ -36,3 +36,8 @@ glibc's libm has variants for FMA with AVX2, FMA4, AVX and SSE4.1. The last two 
 Libraries that choose by processor themselves, such as OpenBLAS. An upgrade of the system's libm. A module that is loaded after the job's last step, closed within a step, or found in another folder. Ranks of one executable that mean to link different builds under one name are refused.
 
 The record keeps its format: the count of libraries is in bytes that earlier versions left zero.
+
+## A program is known by its file name
+
+Knowing it by its whole path let two executables of one name share a job. But a wrapper that found a rebuilt program through a changed link then went unseen, and gave 505 for 10.
+The file name is back, since its failure is a refusal: `same-named-programs-refused`. Knowing each rank's program by its rank would serve both, and needs more room in the record.

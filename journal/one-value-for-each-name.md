@@ -33,3 +33,6 @@ So a refusal leaves a note in a control page, which no restore undoes, and only 
 `phases-share-a-name`. A program that shares a name among phases, without `fdsm_protect_new`, is refused at its first change of phase. The note also refuses a later run that would skip that phase from its last checkpoint.
 But a run may end at that very checkpoint before any has passed it. The restart then makes one protection of the name, as a sound program does that is extended (`test_twins.py`).
 Recording that the protection had ended does not help: a kill can come before the end, and the sound program ends it too. Refusing every late protection after a restart would end sound jobs.
+
+A refusal for a rename at first let any later `--resume` vouch, even long after the name had been put back, and a second rename then started over with status 0. Now only a run that resumes from the refused
+checkpoint vouches, and it notes that for later runs. Ending the leave with that checkpoint was tried first, and ended a vouched job at its next restart.

@@ -31,3 +31,10 @@ to run several times in turn, and each such turn waits for a busy neighbour's ti
 
 That is 33 ms an exchange, or 160 s for the test's 40 steps, with one competitor for each core. The run that failed had up to three. Nothing hung. The ocean's test now has a limit and eight cores of its own.
 Fewer turns for each exchange would help real jobs on shared cores too.
+
+## Reservations and caches
+
+Each test's processor time was measured with its orphans', in one `make test` of 586 s on 32 cores that builds also used. The tests reserved 17,261 core-seconds and used 5,000.
+Those of the launcher reserved 5,820 and used 874. So a test now reserves two cores and not three, and the fault tier keeps its four. One core would fit the mean, but a job's start needs more than its mean, and that was not tried.
+
+Builds go through ccache. The linter skips a source that has passed with the same bytes in it and in all its headers, and begins with the files that were changed last.

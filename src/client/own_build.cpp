@@ -105,8 +105,9 @@ void OwnBuild::look_at_loaded_objects() {
   std::error_code missing;
   std::string program = fs::read_symlink("/proc/self/exe", missing);
   if (program.ends_with(" (deleted)")) program.erase(program.rfind(' '));
-  // Ranks may run different programs, and a child of fork goes by other digests.
-  const std::string owner = program + (fork_depth() == 0 ? "/" : "//");
+  // Ranks may run different programs, and a wrapper may find one in another folder next time. A child of fork
+  // goes by other digests.
+  const std::string owner = fs::path{program}.filename().string() + (fork_depth() == 0 ? "/" : "//");
   const std::vector<Found> found = fork_depth() == 0 ? loaded_objects(program) : mapped_code();
 
   // If the record has no room for all, it gets those that somebody has built last.

@@ -74,15 +74,14 @@ class ModulesAndFiles(InputTest):
 
 
 class Programs(BuildTest):
-    def test_one_that_its_wrapper_finds_in_another_folder_should_be_compared(self):
+    def test_one_that_its_wrapper_finds_in_another_folder_is_compared(self):
         run("cc", "program.c", *self.flags, "-o", "lib/program")
         run("cc", "-O1", "program.c", *self.flags, "-o", "other/program")
         os.symlink("lib", "current")
         wrapper = "sh", "-c", "exec current/program"
         result = self.job(event=f"ln -sfn other current; {KILL}", program=wrapper)
         self.assertIn("restart 1", result[1])
-        with known_issue("moved-program-not-compared"):
-            self.assert_refused("build of program", result)
+        self.assert_refused("build of program", result)
 
 
 if __name__ == "__main__":

@@ -35,11 +35,17 @@ const NameRefusals::Note* NameRefusals::of_earlier_run(Kind kind, const job::Job
 }
 
 bool NameRefusals::is_overruled(Kind kind, const job::JobRecord& job) const {
-  return job.resumed && of_earlier_run(kind, job) != nullptr;
+  if (kind != Kind::rename) return job.resumed && of_earlier_run(kind, job) != nullptr;
+  const Note& note = notes_.at(static_cast<std::size_t>(kind));
+  return job.resumed && job.active() && note.job_id == job.job_id && note.step == Note::vouched;
 }
 
-bool NameRefusals::is_overruled(Kind kind, const job::JobRecord& job, std::uint64_t step) const {
-  return is_overruled(kind, job) && of_earlier_run(kind, job)->step == step;
+job::Tried<> NameRefusals::settle_rename(Connection& connection, const job::JobRecord& job,
+                                         std::uint64_t restored_step, Timeout timeout) {
+  const Note* refusal = of_earlier_run(Kind::rename, job);
+  if (!job.resumed || refusal == nullptr || refusal->step != restored_step) return {};
+  notes_.at(static_cast<std::size_t>(Kind::rename)).step = Note::vouched;
+  return note(connection, Kind::rename, Note::vouched, timeout);
 }
 
 bool NameRefusals::stands(Kind kind, const job::JobRecord& job, std::uint64_t step) const {

@@ -16,14 +16,17 @@ class NameRefusals {
                                          Timeout timeout);
 
   [[nodiscard]] bool is_overruled(Kind kind, const job::JobRecord& job) const;
-  /// A refused rename is of one checkpoint's names, so its leave ends with that checkpoint.
-  [[nodiscard]] bool is_overruled(Kind kind, const job::JobRecord& job, std::uint64_t step) const;
+  /// A refused rename is overruled only by a run that resumes from the refused checkpoint, and then for good.
+  [[nodiscard]] job::Tried<> settle_rename(Connection& connection, const job::JobRecord& job,
+                                           std::uint64_t restored_step, Timeout timeout);
   /// An earlier run of the job has met it after the checkpoint of `step`, and this one has no leave.
   [[nodiscard]] bool stands(Kind kind, const job::JobRecord& job, std::uint64_t step) const;
 
  private:
   /// The stored form.
   struct Note {
+    static constexpr std::uint64_t vouched = UINT64_MAX;  ///< In place of a step.
+
     std::uint64_t job_id = 0;
     std::uint64_t run_id = 0;
     std::uint64_t step = 0;

@@ -91,6 +91,8 @@ int PrivateState::protect(Attachment& self, const std::string& name, const Varia
       const auto read = NameRefusals::read(*self.link);
       if (!read) return arrays::refuse(last_error(), raw(read.error()));
       refusals_ = *read;
+      // If the note is lost, a later run is refused once more.
+      std::ignore = refusals_->settle_rename(*self.link, *job, variables_.restored_step(), self.timeout());
     }
     return variables_.add_late(store, *job, *refusals_, name, variable);
   });

@@ -200,7 +200,7 @@ Checked<void> Variables::add_late(RankStore& store, const job::JobRecord& job, c
   if (!is_missing) return {};
   say("the checkpoint of step " + std::to_string(restored_step_) + " lacks variable '" + name,
       "' of rank " + std::to_string(store.rank()), ", so it keeps its first values");
-  if (!refusals.is_overruled(Kind::rename, job, restored_step_)) note_missing(store, name);
+  if (!refusals.is_overruled(Kind::rename, job)) note_missing(store, name);
   return {};
 }
 

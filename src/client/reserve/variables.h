@@ -41,6 +41,7 @@ class Variables {
   /// Of that refusal, if the user may overrule it.
   [[nodiscard]] std::optional<NameRefusals::Kind> kind_of_doubt() const;
   /// Of the last checkpoint that it has gone into, or come from.
+  [[nodiscard]] std::uint64_t restored_step() const { return restored_step_; }
   [[nodiscard]] std::uint64_t last_step() const { return last_step_; }
 
   /// Before the process's restore.
