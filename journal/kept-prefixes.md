@@ -41,3 +41,30 @@ It needs a single file that no checkpoint has text of, and a rotation that the `
 
 Openings are seen only where the launcher has ranks report them. Under a prefix none of this arises.
 
+## Results
+
+Drawn programs on real jobs (`output.drawn`). A kill can come before any sync, cut or new folder of the library's own. A power cut spoils the text that was not synced, but no name.
+
+| Programs | Equal to the unbroken run | Kills | Power cuts | Clean stops |
+| --- | --- | --- | --- | --- |
+| 500 on one host | 500 | 1,067 | 541 | 409 |
+| 100 on three hosts, as loopback addresses with one local folder | 100 | 191 | | |
+
+They catch 13 of 16 planted bugs again and again (`output.planted`). A missing file that is only emptied was caught once, by a seed that did not do so again; `output.single_rotations` asserts that.
+A restore that puts back a whole copy needs a look that is lost and a file that is then spoilt, and no seed of three minutes'
+search had both. A rotation that does not stop its job only turns an upgrade into a refusal, which those programs allow; `output.single_rotations` asserts the stop. Nothing has run on NFS or Lustre.
+
+Milliseconds for a checkpoint of one rank with one file under the prefix, on a local disk. The cores were shared, at a load of 100, so these are upper bounds. Medians of five, of three for the rewrite, and single runs for the first and last two rows.
+
+| The file | 10 MB | 1 GB |
+| --- | --- | --- |
+| Is new | 103 | 2,866 |
+| Is not kept | 14 | 7 |
+| Is unchanged | 39 | 49 |
+| Is unchanged, and a small log beside it has grown | 46 | 38 |
+| Has grown by 1 KB | 47 | 776 |
+| Is rewritten in place | 72 | 3,199 |
+| The restore | 114 | 947 |
+| The first checkpoint after it, which reads the copy too | 50 | 1,985 |
+
+A hope that failed: `client/output` has grown by about 350 lines. Following rotations took some 800, and prefixes, leaves and the copies' lifetimes take more.

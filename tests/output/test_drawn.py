@@ -9,12 +9,14 @@ import os
 import re
 import shutil
 import sys
+import tomllib
 import unittest
 from collections import Counter
+from unittest import mock
 
 import drawn_logs
 from models import HERE, ModelTest
-from user import FDSM, Background, own_subnet, run
+from user import BUILD, FDSM, SOURCE, Background, own_subnet, run
 
 
 class Plays(ModelTest):
@@ -101,6 +103,27 @@ class Drawn(Plays):
 
     def test_a_single_file_that_is_rotated_is_right_after_an_upgrade_or_refused(self):
         self.sweep("single", "1-15")
+
+
+@mock.patch.dict(os.environ, FDSM_LIBRARY=str(BUILD / "lib/libfdsm-planted.so"))
+class Planted(Plays):
+    def seed_that_catches(self, kind, likely):
+        """Where a kill falls depends on the order in which ranks come."""
+        for seed in *[likely] * 5, *range(1, 300):
+            try:
+                self.play(kind, seed)
+            except AssertionError:
+                return seed
+        return self.fail("no seed has caught it")
+
+    def test_each_bug_is_caught_by_a_seed_that_passes_without_it(self):
+        bugs = tomllib.loads((SOURCE / "tests/private_state/planted/bugs.toml").read_text())
+        for name, bug in ((name, bug) for name, bug in bugs.items() if "logs" in bug):
+            with self.subTest(name):
+                with mock.patch.dict(os.environ, FDSM_PLANTED=name):
+                    seed = self.seed_that_catches(*bug["logs"])
+                self.play(bug["logs"][0], seed)
+                print(name, "was caught by seed", seed, flush=True)
 
 
 if __name__ == "__main__":

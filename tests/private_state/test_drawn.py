@@ -61,7 +61,7 @@ class Planted(Plays):
 
     def test_some_seed_catches_each_bug_and_passes_without_it(self):
         bugs = tomllib.loads((Path(__file__).parent / "planted" / "bugs.toml").read_text())
-        for name, bug in bugs.items():
+        for name, bug in ((name, bug) for name, bug in bugs.items() if "scenario" in bug):
             with self.subTest(name), mock.patch.dict(os.environ, FDSM_PLANTED=name):
                 seed = self.seed_that_catches(bug)
                 with mock.patch.dict(os.environ):

@@ -1,6 +1,6 @@
 # A rotation that was cut short is neither taken back nor repeated
 
-Status: open.
+Status: fixed by [kept prefixes](../../kept-prefixes.md), which replace the code that this describes.
 
 - **Found by:** an independent tester.
 - **How it shows:** At a step's start, a program renames its log to a temporary name if it has grown too large, and compresses that. After a kill during the

@@ -1,6 +1,6 @@
 # A rotation after the last checkpoint was refused outside a job
 
-Status: fixed in part.
+Status: fixed by [kept prefixes](../../kept-prefixes.md), which replace the code that this describes.
 
 - **Found by:** an independent tester.
 - **How it showed:** A program detached and renamed its log. With no kill, the next restore was refused if it had run in a `multiprocessing` child or

@@ -8,7 +8,6 @@ Status: open. Each has a test in `output.known_issues`, unless its own page says
 | `buffered-heading-repeats` | Two histories were run. A model that buffers a heading before its restore makes the same calls, and writes the same bytes, as one that buffers a line for each start just after it. Both gave `heading,12heading,3456`, which is right for the second. Running the functions before a first restore was built, and cures the heading. But a model whose function saves its own state then ended with 18 for 21, and one that opens its log after the restore crashed. `fdsm_keep_stream` is how a program says that a function may run so early |
 | `hdf5-killed-in-a-write`, with no library | Nothing stands between HDF5 and the disk in such a process. A copy at each checkpoint would cost the file's size, and was not built |
 | The same, after a worker's kill | Two histories are in the tests. A worker ends with its file open and overwritten, and its rank takes a checkpoint. Its bytes must stay if they are a plain dataset's (`test_no_undo_file_outlasts_*`), and must go if they are another's that reuses the room. Only HDF5's memory told which. Undoing them was [built, and lost saved records](undone-past-checkpoint.md). A refusal would end the first, which 0.3.0 finishes |
-| `kept-file-left-empty` | Removing the emptied file was tried as a model's own calls. It cures the heading. But a rank that had opened the file before its `fdsm_keep_file`, as the manual allows, then lost all its lines, and nothing shows such an opening on another host |
-| `rename-overflows-small-stack` | A crash that 0.3.0 does not have. The paths lie on the stack, since a handler may not allocate. No fix has been tried |
 | `pytables-updates-lost` | A flush was [built, and wrote old updates over new ones](../bindings/pytables-rows-not-flushed.md) |
-| `rotated-log-repeats-steps`, `rotation-joins-periods`, `next-rotation-refused` | See [the pairs of histories](rotation-was-guessed.md) |
+| `rotated-log-repeats-steps` | See [what is left of it](../../kept-prefixes.md) |
+| `rotation-joins-periods` | See [the pairs of histories](rotation-was-guessed.md) |
