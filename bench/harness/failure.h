@@ -1,7 +1,7 @@
 // A benchmark that cannot go on ends at once, from whichever thread noticed.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <cstdio>
 #include <cstdlib>

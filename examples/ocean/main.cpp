@@ -1,6 +1,6 @@
 // fdsm-ocean: a coupled ocean and sea ice model on the shared block. See docs/ocean.md.
 #include <fdsm.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <omp.h>
 
 #include <CLI/CLI.hpp>

@@ -1,6 +1,6 @@
 #include "map.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <png.h>
 #include <unistd.h>
 

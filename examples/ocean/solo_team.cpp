@@ -1,6 +1,6 @@
 #include "solo_team.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/mman.h>
 
 #include <system_error>

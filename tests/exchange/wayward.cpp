@@ -4,7 +4,7 @@
 //   wayward barriers|waits STOP_FILE     a rank, which goes on until that file exists
 //   wayward monitor SOCKET RANKS         a process outside the job
 #include <fdsm.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <atomic>

@@ -1,7 +1,7 @@
 #include "netcdf_file.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <netcdf.h>
 #include <netcdf_mem.h>
 #include <sys/mman.h>
