@@ -220,7 +220,7 @@ class Variables(ScriptTest):
                 append("log", "x"); block.step(step)
             block.array("large", 20 << 20, "u1")[::4096] = 1
             block.checkpoint(step)
-            assert os.path.getsize("log") == 2 * step
+            assert open("log").read() == "xx" * first + "the user's" + "xx" * (step - first)
             """
         options = "--dir", "c", "--archive", "a", "--continue", "--"
         program = sys.executable, "-c", PREAMBLE + textwrap.dedent(code)
@@ -228,7 +228,7 @@ class Variables(ScriptTest):
         self.assertEqual(status, 75, output)
         shutil.rmtree(self.folder / "c")
         with open(self.folder / "log", "a") as log:
-            log.write("of steps that were lost with the disks")
+            log.write("the user's")
         self.job(code, "--archive", "a", "--continue", size="40M")
 
     def test_a_dump_carries_them(self):

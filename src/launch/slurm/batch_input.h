@@ -1,6 +1,8 @@
 // The standard input of `fdsm batch`. Rank 0 may run on any host, so each host gets all of it.
 #pragma once
 
+#include <cstdint>
+
 #include "system/fd.h"
 #include "system/result.h"
 
