@@ -66,7 +66,8 @@ class Variables(ScriptTest):
         self.job(self.SAVE)
         with cluster(self.folder / "c"), python_on(self.folder / "c", 0, "block.checkpoint(9)") as process:
             self.assertEqual(process.finish(), (0, ""))
-        early = "block.protect('u', u := numpy.zeros(3000 + rank)); print(refusal(block.restore), any(u))"
+        early = "block.protect('u', u := numpy.zeros(3000 + rank)); "
+        early += "print(f'{refusal(block.restore)} {any(u)}')"  # In one piece, since the ranks print at once.
         self.assertRegex(self.job(early, "--resume"), "step 9 has variable 'u' as it was at step 5.* False")
         late = """
             step = block.restore(); u = numpy.zeros(3000 + rank)

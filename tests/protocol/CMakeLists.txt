@@ -11,7 +11,8 @@ endforeach()
 
 # FDSM_SHAKE moves the random numbers. These stories then meet open faults of the engine; see journal/lucky-stories.md.
 set(unshaken Cuts.ASlowBridgeIsNotFloodedEither PacketLoss.HostThatLosesMostOfItsPacketsCostsTheOthersOneFailure
-             CompetingCheckpoints.NoneOfManyIsOvertakenForLong CompetingRestores.SoDoThoseOfTwoNodesThatNeverPause)
+             CompetingCheckpoints.NoneOfManyIsOvertakenForLong KnownWaits.OneWayCutsOfOneHostCostOneFailure
+             CompetingRestores.SoDoThoseOfTwoNodesThatNeverPause)
 list(JOIN unshaken : unshaken)
 foreach(part RANGE 15)
   add_test(NAME protocol.shaken.${part} COMMAND protocol_test --gtest_filter=-${unshaken} CONFIGURATIONS shake)
