@@ -44,7 +44,7 @@ A wrong guess: waiting two leases before a retirement took three stories from 1 
 | `Cuts.ASlowBridgeIsNotFloodedEither` | `slow-bridge-is-flooded` can fence a writer. In the trace, a keeper ended its lease 1.35 s after the split, with no grace |
 | `PacketLoss.HostThatLosesMost*` | `lossy-host-renewed-late` strikes one of its 20 runs in about one shake of eight. A copy in which no renewal reaches the host for 0.8 s is shaken. It is looser, and so replaces nothing |
 | `CompetingCheckpoints.NoneOfMany*` | Once, a caller was overtaken 43 times where 30 are allowed. Not traced |
-| `KnownWaits.OneWayCutsOfOneHost*` | After the fix above, one of 1,000 runs still took 2.08 s: `FDSM_SHAKE=9`, seed 75. Not traced |
+| `KnownWaits.OneWayCutsOfOneHost*` | After the fix above, one of 1,000 runs still took 2.08 s: `FDSM_SHAKE=8`, seed 75. Not traced |
 | `CompetingRestores.SoDoThose*` | Once in 49, an addition was not served within six restores. Not traced |
 
 The planted bugs `route-sleeps-on` and `eviction-not-final` escape their stories under some shakes. Planted bugs are not shaken yet.
