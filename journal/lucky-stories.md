@@ -1,6 +1,6 @@
 # Stories that passed by their seed
 
-Status: current; seven stories and two planted bugs are open.
+Status: current; eight stories and two planted bugs are open.
 
 Any change to the engine moves the simulator's random numbers, and every such move failed 2 to 6 of the 745 stories. `FDSM_SHAKE=N` makes that move on purpose.
 Six shakes had shown 13 stories. Fifty shakes of the 683 quick ones showed 24 in all. Each was traced.
@@ -42,7 +42,7 @@ A wrong guess: waiting two leases before a retirement took three stories from 1 
 | story | why |
 | --- | --- |
 | `Cuts.ASlowBridgeIsNotFloodedEither` | `slow-bridge-is-flooded` can fence a writer. In the trace, a keeper ended its lease 1.35 s after the split, with no grace |
-| `PacketLoss.HostThatLosesMost*` | `lossy-host-renewed-late` strikes one of its 20 runs in about one shake of eight. A copy in which no renewal reaches the host for 0.8 s is shaken. It is looser, and so replaces nothing |
+| `PacketLoss.HostThatLosesMost*` | `lossy-host-renewed-late` strikes one of its 20 runs in about one shake of eight. A copy in which no renewal reaches the host for 0.8 s is looser, and fails too with `FDSM_SHAKE=350148760`. That is not traced |
 | `CompetingCheckpoints.NoneOfMany*` | Once, a caller was overtaken 43 times where 30 are allowed. Not traced |
 | `KnownWaits.OneWayCutsOfOneHost*` | After the fix above, one of 1,000 runs still took 2.08 s: `FDSM_SHAKE=8`, seed 75. Not traced |
 | `Habits.ACheckpointBetween*` | With `FDSM_SHAKE=536883755`, its longest wait was 7.8 ms where 5 are allowed. Not traced |
@@ -52,5 +52,7 @@ A wrong guess: waiting two leases before a retirement took three stories from 1 
 The planted bugs `route-sleeps-on` and `eviction-not-final` escape their stories under some shakes. Planted bugs are not shaken yet.
 
 ## Which shake CI takes
+
+The list above is probably not whole: four of its stories were found by only sixteen shakes of all stories.
 
 The commit's hash gives it. A shake from the clock would fail a commit that had passed an hour before, for a story that one shake in a hundred breaks. This way each commit meets a new shake, and any run of that commit repeats it.

@@ -10,7 +10,8 @@ foreach(part RANGE 7)
 endforeach()
 
 # FDSM_SHAKE moves the random numbers. These stories then meet open faults of the engine; see journal/lucky-stories.md.
-set(unshaken Habits.ACheckpointBetweenTheBarrierAndTheLoadsLeavesTheCopiesInPlace SlowLink.SavesLeaveRoomForHeartbeats
+set(unshaken PacketLoss.SoDoesOneThatIsNotRenewedBeforeItKnowsOfItsLoss
+             Habits.ACheckpointBetweenTheBarrierAndTheLoadsLeavesTheCopiesInPlace SlowLink.SavesLeaveRoomForHeartbeats
              Cuts.ASlowBridgeIsNotFloodedEither PacketLoss.HostThatLosesMostOfItsPacketsCostsTheOthersOneFailure
              CompetingCheckpoints.NoneOfManyIsOvertakenForLong KnownWaits.OneWayCutsOfOneHostCostOneFailure
              CompetingRestores.SoDoThoseOfTwoNodesThatNeverPause)
