@@ -78,6 +78,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | --- | --- |
 | [Growing the cluster](scale.md) | current, but for readers' registrations and heartbeats: see [lists.md](lists.md) |
 | [Lending at 400 hosts](four-hundred.md) | current, but for marks: see [lending-without-marks.md](lending-without-marks.md), and for registration: see [lists.md](lists.md) |
+| [Where the main job's time goes, at full size](where-the-time-goes.md) | current |
 | [The transport and the wire format](transport.md) | current, but for TLS records: see [tls-records.md](tls-records.md) |
 | [TLS makes the handshake, and no records](tls-records.md) | current |
 | [Shared memory between the nodes of one machine](rings.md) | current |

@@ -6,7 +6,7 @@ pkg_check_modules(netcdf REQUIRED IMPORTED_TARGET netcdf)
 add_library(ocean STATIC
   model/atmosphere.cpp model/axes.cpp model/dataset.cpp model/digest.cpp model/grid.cpp model/ice.cpp
   model/netcdf_file.cpp model/plan.cpp model/units.cpp model/water.cpp
-  global_step.cpp map.cpp options.cpp packed_step.cpp report.cpp simulation.cpp solo_team.cpp)
+  global_step.cpp map.cpp options.cpp packed_step.cpp report.cpp simulation.cpp solo_team.cpp spans.cpp)
 # Fused multiply-adds would make the bits depend on the processor. The other flags change no result.
 target_compile_options(ocean PRIVATE -ffp-contract=off -fno-math-errno -fno-trapping-math $<$<CONFIG:Release>:-O3>)
 target_include_directories(ocean PUBLIC .)

@@ -67,6 +67,7 @@ int run_command(CLI::App& app, int argc, char** argv, const std::function<void(c
   app.add_option("--data", options.data, "The folder of NetCDF files")->capture_default_str();
   app.add_option("--map", options.map, "Draw the last step into this PNG file");
   app.add_option("--log", options.log, "Append each step's climate to this file, once whatever fails");
+  app.add_option("--spans", options.spans, "Have each rank note in this folder how it spent each step");
   app.add_flag("-v,--verbose", options.verbose, "Print each step's time, and how rank 0 spent it");
   CLI11_PARSE(app, argc, argv);
   if (tiles > 0) {

@@ -25,6 +25,7 @@ struct Options {
   std::string data = "/usr/share/ferret-vis/data";
   std::string map;
   std::string log;
+  std::string spans;
   bool verbose = false;
 };
 

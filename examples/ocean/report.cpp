@@ -25,8 +25,9 @@ double unix_time() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
-Report::Report(const Options& options, std::uint64_t first_step, bool aloud)
+Report::Report(const Options& options, int rank, std::uint64_t first_step, bool aloud)
     : options_(options), first_step_(first_step), aloud_(aloud) {
+  if (!options.spans.empty()) spans_.emplace(options.spans, rank);
   if (aloud && first_step > 0) fmt::print(stderr, "resuming from the checkpoint of step {}\n", first_step);
 }
 
@@ -36,9 +37,11 @@ void Report::spent(Phase phase) {
   step_[static_cast<int>(phase)] += seconds;
   total_[static_cast<int>(phase)] += seconds;
   last_ = now;
+  if (spans_) spans_->add("oiwc"[static_cast<int>(phase)], seconds);
 }
 
 void Report::step_done(std::uint64_t step, const Climate& climate) {
+  if (spans_) spans_->end_step(step, unix_time());
   if (!aloud_) return;
   ended_ = unix_time();
   if (options_.verbose) {

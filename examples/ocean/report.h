@@ -4,9 +4,11 @@
 #include <array>
 #include <chrono>
 #include <cstdint>
+#include <optional>
 
 #include "model/atmosphere.h"
 #include "options.h"
+#include "spans.h"
 
 namespace ocean {
 
@@ -18,7 +20,7 @@ enum class Phase { ocean, ice, waiting, checkpoint };
 class Report {
  public:
   // Starts the clock. A report that is not `aloud` prints nothing.
-  Report(const Options& options, std::uint64_t first_step, bool aloud);
+  Report(const Options& options, int rank, std::uint64_t first_step, bool aloud);
 
   // Counts the time since the last call as spent on `phase`.
   void spent(Phase phase);
@@ -35,6 +37,7 @@ class Report {
   Clock::time_point last_ = Clock::now();
   double ended_ = unix_time();
   Split step_{}, total_{};
+  std::optional<Spans> spans_;
 };
 
 }  // namespace ocean

@@ -1,0 +1,1 @@
+"""What bench/phases is made of."""
