@@ -1,12 +1,14 @@
 """`fdsm run` on one machine, when ranks and nodes are killed or paused."""
 
 import contextlib
+import fcntl
 import os
 import shutil
 import signal
 import sys
 import time
 import unittest
+from pathlib import Path
 
 from jobs import STEPPER, JobTest, await_death, eventually, node_of_rank, node_pid, rank_pid, steps
 from known_issue import known_issue
@@ -154,6 +156,28 @@ class Restarts(JobTest):
         os.kill(doomed, signal.SIGKILL)
         self.await_restart(job)
         self.assertIn("node 4 was killed by SIGKILL; starting it again", self.finish(job))
+
+    def test_the_launcher_makes_no_restart_of_a_node_wait_out_a_lease(self) -> None:
+        """A node's next start skips the lease once it can lock the file that its programs were given."""
+        job = self.start_stepper(5)
+        token = (self.dir / "node-0" / "incarnation").resolve()
+
+        def stopped_between_looks() -> bool:
+            job.process.send_signal(signal.SIGSTOP)
+            os.waitpid(job.process.pid, os.WUNTRACED)
+            held = [link for link in Path(f"/proc/{job.process.pid}/fd").iterdir() if link.resolve() == token]
+            if held:
+                job.process.send_signal(signal.SIGCONT)
+            return not held
+
+        time.sleep(3)  # The launcher looks at the cluster through node 0, once a second.
+        eventually(stopped_between_looks, "the launcher had let go of node 0")
+        with token.open() as last_start:
+            os.kill(node_pid(self.dir, 0), signal.SIGKILL)
+            fcntl.flock(last_start, fcntl.LOCK_EX)
+        job.process.send_signal(signal.SIGCONT)
+        self.await_restart(job)
+        self.finish(job)
 
     def test_a_spare_and_then_a_survivor_take_over_from_nodes_that_stay_down(self) -> None:
         job = self.start_stepper(6, "--nodes", 7, "--no-node-restart")
