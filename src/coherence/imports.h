@@ -18,9 +18,11 @@ class Imports {
     Peer owner;
     Generation generation{};
     std::size_t slot = 0;
-    /// These two are for whoever asked.
+    /// These are for whoever asked.
     std::uint64_t expires_at = 0;
     std::uint64_t uses = 0;
+    std::uint64_t first_used_at = 0;
+    std::uint64_t settles_at = 0;  ///< Nonzero once its uses are counted no more.
   };
 
   Imports(Context& context, Links& links, Tenancies& tenancies, PageTable& table, Borrowed& borrowed,

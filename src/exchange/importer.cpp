@@ -19,6 +19,8 @@ constexpr std::uint64_t longest_term = 262144;
 constexpr std::uint64_t settled_uses = 24;
 constexpr std::uint32_t review_beats = 16;
 constexpr std::uint64_t reviewed_for_a_new_page = 4;
+/// A timetable learns of no longer gap.
+constexpr std::uint64_t oldest_retiring_age = 8192;
 /// For one that follows another rank's, and ends with that.
 constexpr std::uint64_t never_expires = UINT64_MAX;
 
@@ -71,6 +73,7 @@ void Importer::divide(Learner& learner) {
   entrusted_.clear();
   candidates_.clear();
   review_ = review_.beats > 1 ? Review{review_.pages, review_.beats - 1} : Review{};
+  if (now >= next_expiry_ || review_.pages != 0) end_retired(now);
   for (const Plan::Fetch& fetch : learner.plan().fetch) {
     split(fetch.run, [&](PageRun part, Imports::Import* import) {
       if (import == nullptr) {
@@ -80,6 +83,15 @@ void Importer::divide(Learner& learner) {
       }
       ++import->uses;
       review(*import);
+      // Planning it at every beat would cost the rank's core more than its end does, once.
+      if (import->uses == 1) import->first_used_at = now;
+      if (import->uses >= paying_uses && now >= import->first_used_at + retiring_age_ &&
+          part.count == import->run.count && import->expires_at > now && !learner.is_declared(part.first)) {
+        import->settles_at = now + 1 + (settled_uses - paying_uses) * learner.period(part.first);
+        next_expiry_ = std::min(next_expiry_, import->expires_at);
+        for (const PageId page : part.pages()) learner.retire(page);
+        return;
+      }
       entrusted_.push_back({part, fetch.when});
       if (!fetch.mapped) std::ranges::for_each(part.pages(), [&](PageId page) { learner.vouch(page); });
       // Only at the process's latest beat is it sure to have no use for the pages.
@@ -91,6 +103,23 @@ void Importer::divide(Learner& learner) {
     split(run, [&](PageRun part, const Imports::Import* import) {
       if (import == nullptr) rest_.drop.push_back(part);
     });
+  }
+}
+
+void Importer::end_retired(std::uint64_t now) {
+  next_expiry_ = never_expires;
+  const PageId end{context_.layout.block_pages()};
+  for (PageId from{}; from < end;) {
+    Imports::Import* const import = imports_.find(process_, PageRun::between(from, end));
+    if (import == nullptr) return;
+    from = import->run.end();
+    if (import->settles_at == 0) continue;
+    if (now >= import->settles_at) import->uses = settled_uses, review(*import);
+    if (now >= import->expires_at) {
+      imports_.end(PageRun{import->run});
+    } else {
+      next_expiry_ = std::min(next_expiry_, import->expires_at);
+    }
   }
 }
 
@@ -145,6 +174,10 @@ void Importer::follow(const Importer& other, Learner& learner) {
 
 Plan Importer::take_back(const Imports::Import& import, Learner& learner) {
   std::erase_if(candidates_, [&](const Candidate& one) { return one.run.overlaps(import.run); });
+  // A use that it lacked a cue for has taught nothing, so the next must come while it is still planned.
+  const std::uint64_t now = learner.beats().count();
+  if (import.settles_at != 0 && now < import.expires_at && import.expires_at != 0)
+    retiring_age_ = std::clamp(2 * (now - import.first_used_at), retiring_age_, oldest_retiring_age);
   for (const PageId page : import.run.pages()) learner.doubt(page);
   Plan again;
   for (const auto* fetches : {&entrusted_, &rest_.fetch}) {

@@ -61,6 +61,7 @@ class Importer {
   void split(PageRun run, Visit visit);
   void propose(const Plan::Fetch& fetch, Learner& learner);
   void review(Imports::Import& import);
+  void end_retired(std::uint64_t now);
 
   Context& context_;
   Imports& imports_;
@@ -71,6 +72,8 @@ class Importer {
   std::vector<Candidate> candidates_;
   std::uint64_t own_beat_ = 0;  ///< The process's name for the beat of those.
   std::uint64_t expires_at_ = 0;
+  std::uint64_t next_expiry_ = UINT64_MAX;  ///< Among the imports that the learner has retired.
+  std::uint64_t retiring_age_ = 256;        ///< In beats.
   Review review_;
 };
 

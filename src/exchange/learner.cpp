@@ -406,7 +406,23 @@ void Learner::adopt(PageId page, const Lesson& lesson) {
 }
 
 void Learner::doubt(PageId page) {
-  if (const auto found = copies_.find(page); found != copies_.end()) timetable_of(found->second).doubt(page);
+  const auto found = copies_.find(page);
+  if (found == copies_.end()) return;
+  timetable_of(found->second).doubt(page);
+  if (std::exchange(found->second.retired, false)) found->second.state = Copy::State::faulted;
+}
+
+void Learner::retire(PageId page) {
+  const auto found = copies_.find(page);
+  if (found == copies_.end()) return;
+  found->second.retired = true;
+  found->second.used_at = 0;
+  timetable_of(found->second).retire(page);
+}
+
+bool Learner::is_declared(PageId page) const {
+  const auto found = copies_.find(page);
+  return found == copies_.end() || (found->second.mailbox != nullptr && found->second.mailbox->declared);
 }
 
 bool Learner::plans_for(PageId page) const {

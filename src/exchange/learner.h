@@ -47,6 +47,8 @@ class Learner {
   [[nodiscard]] std::optional<Lesson> lesson(PageId page);
   /// Plans the page as the learner that gave the lesson at this beat will.
   void adopt(PageId page, const Lesson& lesson);
+  /// Its process fetches it by itself. It is planned no more, until it is doubted and then loaded.
+  void retire(PageId page);
   /// It has been fetched with no trials, and must pass them again.
   void doubt(PageId page);
   void forget(PageId page);
@@ -59,6 +61,7 @@ class Learner {
   /// Likewise.
   [[nodiscard]] std::uint32_t period(PageId page) { return timetable_of(copies_.at(page)).period(page); }
   [[nodiscard]] bool plans_for(PageId page) const;
+  [[nodiscard]] bool is_declared(PageId page) const;
   [[nodiscard]] const Plan& plan() const { return proposed_; }
   /// What the mailboxes of the present round are expected to bring.
   [[nodiscard]] std::span<const PageRun> mail() const { return mail_; }
@@ -98,6 +101,7 @@ class Learner {
       overdue,  ///< That should have happened by now.
     };
     State state = State::faulted;
+    bool retired = false;
     bool tried = false;
     bool certain = false;          ///< Some load of it was.
     bool hasty = false;            ///< It was asked for at its first invalidation.

@@ -51,6 +51,13 @@ void Timetable::adopt(PageId page, const Lesson& lesson) {
   expected_.push_back(page);
 }
 
+void Timetable::retire(PageId page) {
+  const auto found = entries_.find(page);
+  if (found == entries_.end()) return;
+  found->second.used_at = found->second.expected_at = 0;
+  found->second.next.reset();
+}
+
 void Timetable::doubt(PageId page) {
   const auto found = entries_.find(page);
   if (found == entries_.end()) return;

@@ -55,6 +55,8 @@ class Timetable {
   void teach(PageId page, Lesson& lesson) const;
   /// The page has those cues, which are never put on trial, and is expected after the next beat.
   void adopt(PageId page, const Lesson& lesson);
+  /// The page is forecast no more, until a use takes up its cues.
+  void retire(PageId page);
   /// Each of its cues is put on trial when it is next acted on.
   void doubt(PageId page);
 
