@@ -323,6 +323,7 @@ Task Job::meet(Rank& rank, call::Barrier call) {
   bool passed = false;
   co_await rank.direct->arrive(call.site, for_node);
   co_await meet_on_board(rank, call, for_node, passed);
+  rank.direct->hold_none();
   if (passed) {
     const Roster::Beat beat{.wait = {.site = call.site}};
     co_await rank.direct->log(beat);
@@ -342,8 +343,9 @@ Task Job::meet(Rank& rank, call::Barrier call) {
 // As the library does, but its patience and its node's stirs are left to chance.
 Task Job::meet_on_board(Rank& rank, const call::Barrier& call, bool for_node, bool& passed) {
   const std::uint32_t self = rank.membership.rank;
-  rank.stirs += random_.below(16 * rank_count_) == 0 ? 1 : 0;
-  const auto [number, quiet] = rank.pass.enter(call.purpose, call.site, rank.stirs);
+  rank.stirs += random_.below(16 * rank_count_) == 0 ? random_.between(1, 2) : 0;
+  const BoardPass::Leeway leeway{rank.direct->busy() ? 1U : 0U, rank.process.roster()->grants};
+  const auto [number, quiet] = rank.pass.enter(call.purpose, call.site, rank.stirs, false, leeway);
   rank.lanes->enter(call, quiet && !for_node);
   if (number && rank.on_lanes) {
     co_await meet_on_lanes(rank, call, *number, quiet && !for_node);

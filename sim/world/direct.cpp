@@ -23,8 +23,17 @@ void FakeDirect::connect() {
 Task FakeDirect::arrive(std::uint32_t site, bool& for_node) {
   connect();
   executor_.barrier(site);
-  co_await pump();
-  for_node = executor_.calls_node({.wait = {.site = site}});
+  for (const auto& [lane, way] : ways_) {
+    if (unlucky_ && world_.random.percent(30)) hold(lane);
+  }
+  co_await send_first();
+  node_has_work_ = executor_.calls_node({.wait = {.site = site}});
+  for_node = executor_.meets_at_node() || (node_has_work_ && !executor_.busy());
+}
+
+Task FakeDirect::send_first() {
+  co_await executor_.give(RankExecutor::Receives::nothing);
+  if (!unlucky_ || world_.random.percent(50)) co_await pump();
 }
 
 Task FakeDirect::pump() {
@@ -34,10 +43,11 @@ Task FakeDirect::pump() {
 
 Task FakeDirect::log(Roster::Beat beat) {
   const Call call = call::Beats{};
-  if (executor_.log(beat)) co_await process_.call(call);
+  if (executor_.log(beat) || (node_has_work_ && !beat.is_round)) co_await process_.call(call);
 }
 
 Task FakeDirect::leave() {
+  hold_none();
   co_await pump();
   while (executor_.pages_due() != 0 && world_.random.percent(95)) {
     co_await process_.sleep(world_.random.scaled(1ms));
@@ -51,7 +61,7 @@ Task FakeDirect::wait(call::Wait wait, bool& over) {
   executor_.wait(wait);
   over = false;
   if (!executor_.busy()) co_return;
-  co_await pump();
+  co_await send_first();
   const Roster::Beat beat{true, wait};
   co_await log(beat);
   for (over = executor_.reached(wait); !over; over = executor_.reached(wait)) {
@@ -167,12 +177,23 @@ void FakeDirect::send(Lane lane, const LaneRecord& record, const Payload& payloa
   if (way.failed) return;
   process_.machine().trace("process {} sends record {} of import {}", raw(process_.id()), raw(record.kind),
                            record.serial);
-  way.busy_until = std::max(way.busy_until + 1ns, world_.now() + world_.random.scaled(longest_delay_));
-  world_.after(
-      way.busy_until - world_.now(),
-      [to = all_[raw(lane)], letter = Letter{self_, record, {payload.bytes.begin(), payload.bytes.end()}}] {
-        to->inbox_.push_back(letter);
-      });
+  way.waiting.push_back({self_, record, {payload.bytes.begin(), payload.bytes.end()}});
+  way.held ? world_.count("records held for a meeting's note") : post(lane, way);
+}
+
+void FakeDirect::post(Lane lane, Way& way) {
+  for (Letter& letter : std::exchange(way.waiting, {})) {
+    way.busy_until = std::max(way.busy_until + 1ns, world_.now() + world_.random.scaled(longest_delay_));
+    world_.after(way.busy_until - world_.now(),
+                 [to = all_[raw(lane)], letter = std::move(letter)] { to->inbox_.push_back(letter); });
+  }
+}
+
+void FakeDirect::hold_none() {
+  for (auto& [lane, way] : ways_) {
+    way.held = false;
+    post(lane, way);
+  }
 }
 
 void FakeDirect::receive(std::vector<Arrival>& arrivals) {

@@ -20,6 +20,9 @@ class FakeDirect final : private OwnPages, private Lanes {
   Task log(Roster::Beat beat);
   Task leave();
   Task wait(call::Wait wait, bool& over);
+  /// The meeting needs no more notes. leave() implies it.
+  void hold_none() override;
+  [[nodiscard]] bool busy() const { return executor_.busy(); }
 
  private:
   struct Letter {
@@ -30,6 +33,8 @@ class FakeDirect final : private OwnPages, private Lanes {
   struct Way {
     Time busy_until{};
     bool failed = false;
+    bool held = false;
+    std::vector<Letter> waiting{};
   };
 
   bool gated(PageId page) override;
@@ -47,11 +52,14 @@ class FakeDirect final : private OwnPages, private Lanes {
   [[nodiscard]] LaneAddress address() const override { return {raw(self_) + std::uint64_t{1}}; }
   Lane open(const LaneAddress& other) override;
   void send(Lane lane, const LaneRecord& record, const Payload& payload) override;
+  void hold(Lane lane) override { ways_.at(lane).held = true; }
   void flush() override {}
   void sleep(Duration /*most*/) override {}
   void receive(std::vector<Arrival>& arrivals) override;
 
   void connect();
+  Task send_first();
+  void post(Lane lane, Way& way);
 
   World& world_;
   Process& process_;
@@ -62,6 +70,7 @@ class FakeDirect final : private OwnPages, private Lanes {
   std::deque<Letter> inbox_;
   std::vector<Letter> received_;
   std::vector<std::byte> loaded_;
+  bool node_has_work_ = false;  ///< At this barrier.
   bool unlucky_;
   Duration longest_stop_;
   Duration longest_delay_;

@@ -40,6 +40,9 @@ class Holdings {
   /// While it is set, a process rings the doorbell after it posts.
   [[nodiscard]] std::atomic<bool>& node_asleep() const { return header_->node_asleep; }
 
+  /// The node shares its ranks' cores, and has work in hand. So a rank that runs may have interrupted it.
+  [[nodiscard]] std::atomic<bool>& node_works() const { return header_->node_works; }
+
   [[nodiscard]] PageState::Value state(PageId page) const {
     return states_[raw(page)].load(std::memory_order_acquire);
   }
@@ -84,6 +87,7 @@ class Holdings {
 
   struct alignas(page_size) Header {
     std::atomic<bool> node_asleep;
+    std::atomic<bool> node_works;
     alignas(cache_line) std::array<std::atomic<std::uint64_t>, stripes> sequences;
   };
 

@@ -53,6 +53,9 @@ class Coherence final : public Occupant {
   [[nodiscard]] Sweep& sweep() { return sweep_; }
   [[nodiscard]] LocalWork& local() { return local_; }
   [[nodiscard]] PageTable& table() { return table_; }
+  [[nodiscard]] std::uint64_t grants_taken() const { return owner_.grants_taken(); }
+  [[nodiscard]] std::vector<PageId> take_newly_kept() { return owner_.take_newly_kept(); }
+  [[nodiscard]] bool keeps_page() { return owner_.keeps_page(); }
   [[nodiscard]] Duration push_patience() const { return requester_.push_patience(); }
   void watch_pages(PageWatcher& watcher) { requester_.watch_pages(watcher); }
 

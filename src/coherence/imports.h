@@ -42,6 +42,7 @@ class Imports {
   /// The process's first import that overlaps the run, or null.
   [[nodiscard]] Import* find(ProcessId process, PageRun run);
   [[nodiscard]] bool covers(PageId page) { return overlapping({page}) != nullptr; }
+  [[nodiscard]] bool any() const { return pages_ != 0; }
   [[nodiscard]] bool any_in(ShardId shard) const { return shards_.contains(shard); }
 
   /// When these return, no rank has those pages or can get them.

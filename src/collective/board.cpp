@@ -88,8 +88,9 @@ void BoardPass::waited_in_vain() {
 }
 
 BoardPass::Entry BoardPass::enter(const Purpose& purpose, std::uint32_t site, std::uint64_t stirs,
-                                  bool logged) {
-  const bool stirred = std::exchange(stirs_, stirs) != stirs;
+                                  bool logged, Leeway leeway) {
+  const bool stirred = stirs - std::exchange(stirs_, stirs) > leeway.stirs;
+  const bool followed = std::exchange(grants_, leeway.grants) != leeway.grants || stirred;
   Site& last = sites_.at(last_site_);
   if (serial_ != 0 && uses_ != 0) {
     ++passes_;
@@ -97,7 +98,7 @@ BoardPass::Entry BoardPass::enter(const Purpose& purpose, std::uint32_t site, st
       last = {.needed = 2 * std::max(last.quiet_times, last.needed)};
   }
   const bool ends_loop = logged && last.quiet_times >= last.needed + shortest_quiet_loop;
-  last.quiet_times = stirred ? (ends_loop ? last.needed : 0) : last.quiet_times + 1;
+  last.quiet_times = followed ? (ends_loop ? last.needed : 0) : last.quiet_times + 1;
   last_site_ = site_of(purpose, site) % sites_.size();
 
   const Site& here = sites_.at(last_site_);

@@ -66,10 +66,17 @@ class BoardPass {
     bool quiet = false;                   ///< Otherwise it bars itself.
   };
 
+  struct Leeway {
+    std::uint64_t stirs;  ///< So many since the last call count as none.
+    /// Roster::grants. A site after which that rises is left to the nodes, which ask for such pages ahead
+    /// only at their own meetings.
+    std::uint64_t grants;
+  };
+
   /// For each call. `stirs` is the node's count of what it has done that concerns this process. It loses
   /// little by a meeting that is `logged` for it.
   [[nodiscard]] Entry enter(const Purpose& purpose, std::uint32_t site, std::uint64_t stirs,
-                            bool logged = false);
+                            bool logged = false, Leeway leeway = {0, 0});
   /// Some rank has not come, and may have no way to the board.
   void waited_in_vain();
   /// Before the call goes to the node. If that times out, the next must go there too.
@@ -89,6 +96,7 @@ class BoardPass {
   std::uint64_t backoff_ = 0;  ///< For how many calls it then stayed away.
   std::uint64_t calls_to_skip_ = 0;
   std::uint64_t stirs_ = 0;
+  std::uint64_t grants_ = 0;
   std::array<Site, 251> sites_{};  ///< By a hash. A clash only sends more calls to the node.
   std::size_t last_site_ = 0;
 };

@@ -53,9 +53,11 @@ void gather(Course& course, NodeId self, std::vector<Attendee>& nodes, std::size
 }
 
 /// The parts of the list first meet within themselves. Each node then hears from one of every other part.
-void add_rounds(Course& course, std::span<const Attendee> nodes, std::size_t own, std::size_t rounds) {
+void add_rounds(Course& course, std::span<const Attendee> nodes, std::size_t own, std::size_t rounds,
+                bool wide_first = false) {
   if (nodes.size() == 1) return;
-  const std::size_t parts = radix_for(nodes.size(), rounds);
+  std::size_t parts = radix_for(nodes.size(), rounds);
+  if (wide_first && rounds == 2) parts = (nodes.size() + parts - 1) / parts;
   const auto start = [&](std::size_t part) { return part * nodes.size() / parts; };
   const auto members = [&](std::size_t part) {
     return nodes.subspan(start(part), start(part + 1) - start(part));
@@ -129,8 +131,9 @@ std::vector<std::pair<Shape, Course>> lane_courses(std::uint32_t rank,
     const auto shape = static_cast<Shape>(rounds);
     if (std::ranges::count(courses, shape, [](const auto& entry) { return entry.first; }) != 0) continue;
     Course& course = courses.emplace_back(shape, within).second;
+    // Tiles are mostly numbered by rows, which are the longer side. A note then often rides with a strip.
     if (const auto own = std::ranges::find(heads, self, &Attendee::node); own != heads.end())
-      add_rounds(course, heads, static_cast<std::size_t>(own - heads.begin()), rounds);
+      add_rounds(course, heads, static_cast<std::size_t>(own - heads.begin()), rounds, true);
   }
   return courses;
 }

@@ -40,6 +40,9 @@ void LaneMeetings::arrive(Board::Number number, const call::Barrier& call, Time 
   own_.tally = tally_of(rank_, call.purpose, call.values);
   if (rank_ == 0) own_.tally.next_shape = trials_.next(now, meetings_a_lap_, random_);
   std::erase_if(notes_, [&](const LaneNote& note) { return note.number < own_.number; });
+  for (const Course::Round& round : course().rounds) {
+    for (const NodeId rank : round.targets) post_.announce(address_of(rank));
+  }
   advance();
 }
 

@@ -34,6 +34,8 @@ class LaneMeetings {
     /// Notes may come from there.
     std::function<void(const LaneAddress&)> expect;
     std::function<void(const LaneAddress&, const LaneNote&)> send;
+    /// A note for there will follow in a later round, so whatever else goes there may wait for it.
+    std::function<void(const LaneAddress&)> announce = [](const LaneAddress&) {};
   };
 
   LaneMeetings(Desk& desk, Post post, std::uint64_t meetings_a_lap = 16)

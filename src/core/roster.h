@@ -90,7 +90,9 @@ struct Roster {
   std::atomic<bool> learning;     ///< It wants meetings on the board logged.
   std::atomic<bool> needs_round;  ///< It has work to do at the next beat, if that is of this kind.
   std::atomic<bool> needs_barrier;
-  std::atomic<Duration> distance;  ///< Context::distance, up to `farthest`. Waits on lanes grow with it.
+  std::atomic<bool> keeps_page;       ///< Another node waits for one, perhaps until this rank is at its beat.
+  std::atomic<Duration> distance;     ///< Context::distance, up to `farthest`. Waits on lanes grow with it.
+  std::atomic<std::uint64_t> grants;  ///< Rises when it takes a page over after a barrier.
   std::atomic<std::uint64_t> log_read;
   /// By a hash of a site: for how many more beats there it wants to be called. The rank counts them down.
   std::array<std::atomic<std::uint8_t>, 509> calls_wanted;

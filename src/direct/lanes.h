@@ -47,6 +47,9 @@ class Lanes {
   virtual void send(Lane lane, const LaneRecord& record, const Payload& payload) = 0;
   /// Nobody will be sent those bytes again, or is still reading them.
   virtual void forget(std::span<const std::byte> /*bytes*/) {}
+  /// Small records on that lane may stay until a meeting's note joins them, or until hold_none().
+  virtual void hold(Lane /*lane*/) {}
+  virtual void hold_none() {}
   /// Lets go what has been sent.
   virtual void flush() = 0;
   /// Appends what has come on open lanes, and goes on with what flush() could not finish.

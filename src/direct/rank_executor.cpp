@@ -98,7 +98,11 @@ bool RankExecutor::node_needs(const Roster::Beat& beat) const {
 bool RankExecutor::calls_node(const Roster::Beat& beat) {
   if (!connected()) return false;
   if (auto& wanted = roster_.calls_wanted_at(beat.wait.site); wanted != 0) return --wanted, true;
-  return node_needs(beat) || (!beat.is_round && roster_.learning && barriers_ % most_barriers_unseen == 0);
+  return node_needs(beat) || (!beat.is_round && meets_at_node());
+}
+
+bool RankExecutor::meets_at_node() const {
+  return connected() && roster_.learning && barriers_ % most_barriers_unseen == 0;
 }
 
 bool RankExecutor::log(const Roster::Beat& beat) {
@@ -163,12 +167,6 @@ std::uint64_t RankExecutor::pages_due() const {
   std::uint64_t pages = 0;
   for (const Import& import : imports_)
     pages += due(import) && !import.punctual.suspended() ? import.run.count : 0;
-  return pages;
-}
-
-std::uint64_t RankExecutor::pages_spent() const {
-  std::uint64_t pages = 0;
-  for (const Import& import : imports_) pages += import.state == Import::State::spent ? import.run.count : 0;
   return pages;
 }
 

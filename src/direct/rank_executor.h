@@ -23,19 +23,22 @@ class RankExecutor {
   [[nodiscard]] bool connected() const { return lanes_ != nullptr; }
   /// It has imports or exports.
   [[nodiscard]] bool busy() const { return !imports_.empty() || !exports_.empty(); }
+  [[nodiscard]] bool has_imports() const { return !imports_.empty(); }
 
   void barrier(std::uint32_t site);
   [[nodiscard]] bool begins_round(std::uint64_t value) const { return round_ != value; }
   void wait(const call::Wait& wait);
   /// The node wants to be called for this beat. Ask it once for each.
   [[nodiscard]] bool calls_node(const Roster::Beat& beat);
+  /// This barrier must be held by the nodes.
+  [[nodiscard]] bool meets_at_node() const;
   /// For a beat that it is not called for. True if it needs a call after all.
   [[nodiscard]] bool log(const Roster::Beat& beat);
 
-  /// How many give() will unmap.
-  [[nodiscard]] std::uint64_t pages_spent() const;
-  /// These two take turns, for as long as the rank is at its beat. Others wait for the first.
-  Task give();
+  enum class Receives : bool { nothing, all };
+  /// These two take turns, for as long as the rank is at its beat. Others wait for the first. One that
+  /// receives nothing sends only what was wanted before, and needs no take().
+  Task give(Receives receives = Receives::all);
   Task take();
 
   [[nodiscard]] bool imports(PageId page) { return import_of(page) != nullptr; }

@@ -19,7 +19,7 @@ void merge_into(std::vector<PageRun>& runs, PageRun run) {
 
 // A neighbour that has this rank's new strip may store to its own next, so it is first told what is done
 // with.
-Task RankExecutor::give() {
+Task RankExecutor::give(Receives receives) {
   if (!connected()) co_return;
   follow_roster();
   runs_.clear();
@@ -36,7 +36,7 @@ Task RankExecutor::give() {
     co_await step();
   }
   tell_writers();
-  receive();
+  if (receives == Receives::all) receive();
   bool any = false;
   for (Export& one : exports_) {
     if (one.state == Export::State::returned && one.wanted && due(*one.wanted)) {

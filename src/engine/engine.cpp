@@ -158,7 +158,9 @@ struct Engine::Parts {
   }
 
   void tick() {
-    next_tick = context.now + std::min<Duration>(context.lease_over(30), std::chrono::milliseconds{50});
+    // Ranks that meet often all wait for any one whose node has its core, so a machine's nodes tick together.
+    const Duration pause = std::min<Duration>(context.lease_over(30), std::chrono::milliseconds{50});
+    next_tick = coherence.imports().any() ? (context.now / pause + 1) * pause : context.now + pause;
     tenancies.tick();
     keeper.tick();
     steward.tick();

@@ -193,6 +193,7 @@ void Exchange::take_back_imports() {
 // A process logs a beat and then looks at what its node needs. The node says that and then looks at the log.
 bool Exchange::catch_up() {
   bool any = false;
+  const std::vector kept = coherence_.take_newly_kept();
   for (auto& [process, member] : members_) {
     Roster* const roster =
         member.rank && context_.settings.tuning.direct ? context_.ports.memory.roster(process) : nullptr;
@@ -207,6 +208,11 @@ bool Exchange::catch_up() {
     say(roster->learning, member.learner->exchanges());
     say(roster->needs_round, needs(false) || !awaited_here_.empty());
     say(roster->needs_barrier, needs(true));
+    // It unmaps them as it comes to its beat, which spares them a hole.
+    if (!kept.empty() && roster->imports_used != 0) context_.ports.memory.expect_discard(process, kept);
+    say(roster->keeps_page, coherence_.keeps_page());
+    const std::uint64_t grants = coherence_.grants_taken();
+    if (std::exchange(member.grants, grants) != grants && member.round.empty()) ++roster->grants;
     say(roster->distance, std::min(context_.distance(), Roster::farthest));
     const std::uint64_t taken = roster->pages_taken;
     context_.counters.pages_imported += taken - std::exchange(member.pages_taken, taken);

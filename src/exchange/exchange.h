@@ -57,6 +57,7 @@ class Exchange final : public PageWatcher {
     std::optional<std::uint32_t> rank;
     bool has_lanes = false;
     std::uint64_t pages_taken = 0;  ///< As its roster last said.
+    std::uint64_t grants = 0;
     std::vector<call::Wait> round;  ///< Empty if its last beat was a barrier.
     std::uint64_t barrier = 0;
     std::uint32_t site = 0;

@@ -18,6 +18,7 @@ class Idling {
     bound_ = allowed_cores() < cores_at_start_;
     far_ = distance > far;
   }
+  [[nodiscard]] bool bound() const { return bound_; }
   void inputs_came(Time now) { spin_.pause_ends(now); }
   void pause_begins(Time now) {
     spin_.pause_begins(now);

@@ -60,8 +60,10 @@ class Userfault {
   [[nodiscard]] static Result<Userfault> forbid_holes(const Region& region);
   /// The same, but the access waits.
   [[nodiscard]] static Result<Userfault> catch_holes(const Region& region);
-  /// Makes any access to `region` raise SIGBUS, unless map() has put the page there.
-  [[nodiscard]] static Result<Userfault> forbid_faults(const Region& region);
+  /// Makes any access to `region` wait, unless map() has put the page there.
+  [[nodiscard]] static Result<Userfault> catch_faults(const Region& region);
+  /// For a part of that which has been mapped anew.
+  [[nodiscard]] bool catch_faults_again(PageRun run) const;
 
   /// Call it before unmapping the region, which would otherwise wait for the node.
   void stop_watching(const Region& region) const;

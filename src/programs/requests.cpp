@@ -171,6 +171,7 @@ Result<std::optional<Reply>> Requests::serve(Program& program, std::size_t slot,
     return encode_answer(request, std::exchange(program.unclaimed, std::nullopt)->second, payload);
   }
   if (purpose) endings_.before_meeting(program, *purpose);
+  program.stints.let_go(boot_time());
   if (purpose || request.kind == Kind::wait) {
     program.stints.end(boot_time());
     hooks_.meeting(program);

@@ -67,6 +67,8 @@ class ProgramServer : public Programs {
   /// waiting.
   [[nodiscard]] virtual bool may_sleep() = 0;
   virtual void woke() = 0;
+  /// See Holdings::node_works.
+  virtual void set_working(bool working) = 0;
   [[nodiscard]] virtual RanksAre ranks_are(Time now) const = 0;
   /// The latest time at which to poll again, or `never`.
   [[nodiscard]] virtual Time next_timeout() const = 0;

@@ -50,6 +50,11 @@ target_link_libraries(socket_lanes_tests PRIVATE fdsm_client_core fdsm_cipher GT
 add_test(NAME client_socket_lanes COMMAND socket_lanes_tests)
 set_tests_properties(client_socket_lanes PROPERTIES TIMEOUT 120)
 
+add_executable(alias_tests alias_test.cpp ${lanes}/alias.cpp)
+target_link_libraries(alias_tests PRIVATE fdsm_client_core GTest::gtest_main)
+add_test(NAME client_alias COMMAND alias_tests)
+set_tests_properties(client_alias PROPERTIES TIMEOUT 120)
+
 fdsm_user_test(client_versions test_versions.py PROCESSORS 2)
 fdsm_user_test(client_block_objects test_block_objects.py PROCESSORS 1)
 fdsm_user_test(client_tools test_tools.py)

@@ -109,6 +109,30 @@ TEST_F(SocketLanes, RecordsOfAnySizeArriveInOrderWhicheverEndBegins) {
   }
 }
 
+TEST_F(SocketLanes, ARecordOnAHeldLaneLeavesWithTheNoteOrWhenNoneIsHeld) {
+  for (const bool note_follows : {true, false}) {
+    start_over();
+    Inbox got;
+    const auto await = [&](std::size_t count) {
+      while (got.records.size() < count) Inbox{}.take_from(*low), got.take_from(*high);
+    };
+    std::ignore = high->open(low_address);
+    send(*low, high->address(), 1, {});
+    low->flush();
+    await(1);
+    low->hold(low->open(high->address()));
+    send(*low, high->address(), 2, pattern(100));
+    low->flush();
+    high->sleep(std::chrono::milliseconds{20});
+    got.take_from(*high);
+    ASSERT_EQ(got.records.size(), 1);
+    note_follows ? low->send(low->open(high->address()), {LaneRecord::Kind::meeting}, {}) : low->hold_none();
+    low->flush();
+    await(note_follows ? 3 : 2);
+    EXPECT_EQ(got.records[1].second, pattern(100));
+  }
+}
+
 // A wake-up that is lost leaves both asleep for an hour.
 TEST_F(SocketLanes, NewsInARingWakesRanksThatSleepOnTheirSockets) {
   const std::array rings{RingLanes::create(), RingLanes::create()};

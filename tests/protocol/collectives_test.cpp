@@ -5,6 +5,7 @@
 #include "collective/board.h"
 #include "collective/elements.h"
 #include "collective/tally.h"
+#include "programs/stints.h"
 #include "programs/sums.h"
 #include "story.h"
 
@@ -82,6 +83,34 @@ TEST(Board, ASiteIsQuietEverLaterIfPagesMoveAfterItAndNoNumberComesTwice) {
     if (!number || !quiet) pass.hand_in(), pass.renew({1, ++serial});
   }
   EXPECT_EQ(missed, 1);
+}
+
+TEST(Board, AFewPagesThatMoveLeaveARankThereUnlessItsNodeTakesThemOver) {
+  const auto quiet_calls = [](std::uint64_t stirs_a_call, std::uint64_t grants_a_call) {
+    BoardPass pass;
+    int quiet = 0;
+    for (std::uint64_t call = 1; call <= 100; ++call)
+      quiet += pass.enter({}, 1, call * stirs_a_call, true, {3, call * grants_a_call}).quiet ? 1 : 0;
+    return quiet;
+  };
+  EXPECT_GT(quiet_calls(3, 0), 90);
+  EXPECT_EQ(quiet_calls(4, 0), 0);
+  EXPECT_EQ(quiet_calls(0, 1), 0);
+}
+
+TEST(Stints, ARankThatDoesNotLetGoOfAContestedPageIsYieldedToBrieflyAndEverMoreRarely) {
+  for (const Duration kept : {Duration{100us}, Duration{5ms}}) {
+    Stints stints;
+    int yields = 0;
+    for (Time now{1s}; now < Time{2s}; now += 10ms) {
+      stints.note_holding(true, now);
+      yields += stints.soon_lets_go(now) ? 1 : 0;
+      stints.note_holding(true, now + 300us);
+      ASSERT_FALSE(stints.soon_lets_go(now + 300us));
+      stints.let_go(now + kept);
+    }
+    EXPECT_TRUE(kept < 1ms ? yields > 90 : yields < 10) << yields;
+  }
 }
 
 TEST(Board, ARankThatNeverComesIsWaitedForEverMoreRarelyAndALateOneAlways) {

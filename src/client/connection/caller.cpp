@@ -328,6 +328,7 @@ void Caller::wait_for_answer(Slot& slot, Kind kind) {
   const bool pages_move = (kind == Kind::collective || kind == Kind::wait) && link_.channel().mapped;
   if (pages_move) link_.finish_unmapping();
   pages_move ? go_to_sleep() : (kind == Kind::lock ? lock_spin : spin).wait(answered, go_to_sleep);
+  if (pages_move) link_.let_node_finish();
 }
 
 bool Caller::sleep(Slot& slot, Time until, bool interruptible) const {

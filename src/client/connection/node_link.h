@@ -1,6 +1,8 @@
 // The Connection itself: the socket, the shared files, and the thread that notices the node's death.
 #pragma once
 
+#include <sched.h>
+
 #include <filesystem>
 #include <mutex>
 #include <thread>
@@ -90,6 +92,12 @@ class NodeLink final : public Connection {
     if (!inherited() && channel().mapped.load(std::memory_order_relaxed)) unmapper_.begin(channel().unmaps);
   }
   void about_to_make(const Call& call);
+  /// Before the thread goes back to computing. A node that it has interrupted is not asleep, so nothing would
+  /// wake it, and other nodes would wait for the whole of the thread's time slice.
+  void let_node_finish() const {
+    for (int turns = 0; turns < 4 && table_.node_works().load(std::memory_order_relaxed); ++turns)
+      ::sched_yield();
+  }
   /// Call it once the node has been told, or will not be.
   void finish_unmapping() {
     if (!inherited() && channel().mapped.load(std::memory_order_relaxed)) unmapper_.finish(channel().unmaps);

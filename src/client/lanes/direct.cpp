@@ -8,7 +8,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration lane_poll = 1ms;
+/// Waking takes a virtual processor 100 to 300 µs, and every rank then waits for that one.
+constexpr Duration lane_poll = 15ms;
+constexpr Duration far = 1ms;
 /// Where a round trip outlasts that, the network's own work needs the cores.
 constexpr Duration far_poll = 200us;
 /// Nothing wakes it for news from its node, or for the store of another rank there.
@@ -29,24 +31,35 @@ void Direct::connect(RankLanes& lanes) {
   if (lanes_) executor_.connect(*lanes_);
 }
 
-void Direct::give() {
-  if (!std::exchange(given_, true)) run_through(executor_.give());
-}
+// Reading the sockets would keep its neighbours waiting.
+void Direct::send_first() { run_through(executor_.give(RankExecutor::Receives::nothing)); }
 
 void Direct::pump() {
   if (!lanes_) return;
-  give();
+  run_through(executor_.give());
   run_through(executor_.take());
-  given_ = false;
 }
+
+// A rank that has had to wait for a page may be the last, and can open its strips once the others have left.
+void Direct::before_node() { link_.channel().stirs != stirs_ ? send_first() : pump(); }
 
 bool Direct::arrive(std::uint32_t site) {
   if (!std::exchange(at_barrier_, true)) executor_.barrier(site);
+  if (busy()) link_.let_node_finish();
+  unmap_old_copies();
   // Its node may be keeping a page for it, which other ranks wait for.
-  if (link_.channel().stirs != stirs_ && executor_.pages_spent() >= Unmaps::longest_run)
-    std::ignore = Caller{link_, {}}.make(call::Beats{});
-  if (busy()) give();
-  return executor_.calls_node({.wait = {.site = site}});
+  if (busy() && link_.channel().roster.keeps_page) std::ignore = Caller{link_, {}}.make(call::Beats{});
+  if (busy()) send_first();
+  node_has_work_ = executor_.calls_node({.wait = {.site = site}});
+  return executor_.meets_at_node() || (node_has_work_ && !busy());
+}
+
+// A node that has read its log late asks for that a beat late. By then the pages may be imported, and
+// unmapping them after they have come would end the import.
+void Direct::unmap_old_copies() {
+  if (!executor_.has_imports()) return;
+  link_.about_to_meet();
+  link_.finish_unmapping();
 }
 
 void Direct::call_node() {
@@ -56,24 +69,28 @@ void Direct::call_node() {
 }
 
 void Direct::log(const Roster::Beat& beat) {
-  if (executor_.log(beat)) call_node();
+  if (executor_.log(beat) || node_has_work_) call_node();
 }
 
 // What comes on a lane wakes it, and a timer that fires first only costs the machine.
 Duration Direct::nap_for_lanes() const { return lane_nap + 4 * lanes_->distance(); }
+
+Duration Direct::longest_poll() const { return lanes_->distance() > far ? far_poll : lane_poll; }
 
 template <class Done>
 bool Direct::pump_until(Duration patience, Duration nap, Done done) {
   pump();
   if (done()) return true;
   const Time began = boot_time();
-  const Duration poll = lanes_->distance() > lane_poll ? far_poll : lane_poll;
+  const Duration poll = longest_poll();
   Duration waited{};
   bool over = false;
   for (; !over && waited < patience; waited = boot_time() - began) {
-    if (!lull(waited, poll)) {
+    if (!lull(waited, poll, !link_.table().node_asleep())) {
       if (!Caller{link_, {}}.can_spare({})) break;
       lanes_->sleep(std::min(nap, patience - waited));
+    } else if (waited > far && !Caller{link_, {}}.can_spare({})) {
+      break;
     }
     pump();
     over = done();
@@ -85,13 +102,13 @@ bool Direct::pump_until(Duration patience, Duration nap, Done done) {
 void Direct::leave() {
   at_barrier_ = false;
   if (!lanes_) return;
-  if (given_) pump();
   stirs_ = link_.channel().stirs;
   const Duration patience = lanes_->patience(patience_for_strips) +
                             patience_for_each_page * static_cast<int>(executor_.pages_due());
   if (!pump_until(patience, nap_for_lanes(),
                   [&] { return executor_.pages_due() == 0 && !lanes_->sending(); }))
     executor_.go_on();
+  link_.let_node_finish();
 }
 
 bool Direct::wait(call::Wait wait) {
@@ -103,6 +120,8 @@ bool Direct::wait(call::Wait wait) {
     return state == PageState::gated || state == PageState::lent_writable;
   };
   if (first) {
+    unmap_old_copies();
+    send_first();
     pump();
     const Roster::Beat beat{true, wait};
     const std::uint64_t stirs = link_.channel().stirs;
@@ -124,14 +143,16 @@ bool Direct::wait(call::Wait wait) {
   };
   // Interrupts that come sooner than its patience ends would otherwise keep the node out for good.
   const Word word{wait.page, wait.offset, wait.value};
-  if (!settled() && std::exchange(waited_for_, word) != word) {
+  const bool at_once = settled();
+  if (!at_once && std::exchange(waited_for_, word) != word) {
     const Duration patience = lanes_->patience(patience_for_a_word);
     std::ignore = pump_until(Caller{link_, {}}.can_spare(patience) ? patience : lane_nap,
                              imports(wait.page) ? nap_for_lanes() : lane_nap, settled);
   }
   if (!reached) return false;
   if (waited_for_ == word) waited_for_.reset();
-  leave();
+  // An earlier wait of the round has taken what came with this word.
+  if (first || !at_once || executor_.pages_due() != 0) leave();
   return true;
 }
 

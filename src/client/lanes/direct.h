@@ -38,12 +38,16 @@ class Direct {
   [[nodiscard]] bool connected() const { return executor_.connected(); }
   /// It passes strips by itself.
   [[nodiscard]] bool busy() const { return executor_.busy(); }
+  /// How long a busy one waits before it sleeps.
+  [[nodiscard]] Duration longest_poll() const;
   [[nodiscard]] bool imports(PageId page) { return executor_.imports(page); }
 
   /// Sends what is due at a barrier. True if the node wants to hold that.
   [[nodiscard]] bool arrive(std::uint32_t site);
   /// Follows that once the other ranks have been told, and may be repeated while it waits for them.
   void pump();
+  /// The barrier goes to the nodes.
+  void before_node();
   /// The barrier has passed on a board.
   void log(std::uint32_t site) { log({.wait = {.site = site}}); }
   /// The barrier or wait is over. Waits a little for the pages that were to come with it.
@@ -57,8 +61,9 @@ class Direct {
   using Word = std::tuple<PageId, std::uint16_t, std::uint64_t>;  ///< With the value that is awaited.
 
   void connect(RankLanes& lanes);
-  void give();
+  void send_first();
   void log(const Roster::Beat& beat);
+  void unmap_old_copies();
   void call_node();
   /// False if `done()` has not come true within that time.
   template <class Done>
@@ -70,8 +75,8 @@ class Direct {
   RankLanes* lanes_ = nullptr;  ///< Once it is connected.
   RankExecutor executor_{link_.channel().roster, pages_};
   bool tried_to_connect_ = false;
-  bool given_ = false;
-  bool at_barrier_ = false;  ///< One that has timed out is made again.
+  bool node_has_work_ = false;  ///< At this barrier.
+  bool at_barrier_ = false;     ///< One that has timed out is made again.
   std::uint64_t stirs_ = 0;
   std::optional<Word> waited_for_;  ///< In vain, so its next wait is the node's.
 };

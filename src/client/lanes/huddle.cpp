@@ -30,7 +30,8 @@ Huddle::Huddle(NodeLink& link, RankLanes& lanes)
             {.address = [this] { return has_lanes_ && lanes_.start() ? lanes_.address() : LaneAddress{}; },
              .expect = [this](const LaneAddress& from) { std::ignore = lanes_.open(from); },
              .send = [this](const LaneAddress& to,
-                            const LaneNote& note) { has_lanes_ ? lanes_.send(to, note) : void(); }}) {}
+                            const LaneNote& note) { has_lanes_ ? lanes_.send(to, note) : void(); },
+             .announce = [this](const LaneAddress& to) { lanes_.hold(lanes_.open(to)); }}) {}
 
 Board Huddle::board() const {
   return Board{{reinterpret_cast<Board::Place*>(&header() + 1), ranks_ * Board::places_a_rank}};
@@ -49,8 +50,10 @@ Answer Huddle::meet(call::Barrier call, const Direct::Turn& direct, std::uint32_
   has_lanes_ = direct.has_lanes();
   if (on_lanes_ && has_lanes_) lanes_.hold_packets();
   const bool for_node = direct && direct->arrive(call.site);
+  // A few pages that move at the nodes are no reason for all to meet there.
   const auto [number, quiet] =
-      pass_.enter(call.purpose, call.site, link_.channel().stirs, direct && direct->connected());
+      pass_.enter(call.purpose, call.site, link_.channel().stirs, direct && direct->connected(),
+                  {direct && direct->busy() ? Channel::much_work - 1 : 0, link_.channel().roster.grants});
   afar_.enter(call, quiet && !for_node);
   if (number) {
     // A node that has stalled cannot say that the attempt has ended.
@@ -62,7 +65,7 @@ Answer Huddle::meet(call::Barrier call, const Direct::Turn& direct, std::uint32_
     }
   }
   if (rank == 0 && quiet && !std::exchange(tried_to_create_, true)) create();
-  if (direct) direct->pump();
+  if (direct) direct->before_node();
   Answer answer = ask_node(std::move(call));
   if (direct && answer.outcome == Outcome::ok) direct->leave();
   return answer;
@@ -76,6 +79,7 @@ bool Huddle::passes(Board::Number number, bool comes, call::Barrier& call, const
   } else {
     comes ? board().arrive(number, rank_, purpose, call.values) : board().bar(number, rank_);
   }
+  const AtExit no_more_notes{[&] { on_lanes_ ? lanes_.hold_none() : void(); }};
   Board::Verdict verdict = look(number, purpose);
   if (verdict == Board::Verdict::waits) {
     verdict = wait(number, purpose, direct);
@@ -119,7 +123,10 @@ Board::Verdict Huddle::wait(Board::Number number, const Purpose& purpose, const 
       link_.channel().note_wait(waited);
       return verdict;
     }
-    if (lull(waited, board_poll)) continue;
+    const bool polls_on =
+        direct && direct->busy() && (waited < board_poll || Caller{link_, {}}.can_spare(board_patience));
+    const Duration poll = polls_on ? std::max(board_poll, direct->longest_poll()) : board_poll;
+    if (lull(waited, poll, !link_.table().node_asleep())) continue;
     if (waited < lanes_.patience(board_patience) && Caller{link_, {}}.can_spare(board_patience)) {
       nap(number, purpose);
     } else {

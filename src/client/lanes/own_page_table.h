@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/connection/node_link.h"
+#include "client/lanes/alias.h"
 #include "direct/own_pages.h"
 
 namespace fdsm {
@@ -19,7 +20,7 @@ class OwnPageTable final : public OwnPages {
   [[nodiscard]] bool protect(PageRun run) override { return mapping_.protect(run) == 0; }
   void unprotect(PageRun run) override { std::ignore = mapping_.unprotect(run); }
   void hold_signals(bool held) override;
-  [[nodiscard]] bool reach(PageRun run) override;
+  [[nodiscard]] bool reach(PageRun run) override { return alias_.reach(run); }
   [[nodiscard]] std::size_t fill(std::span<const Filling> fillings) override;
   void map(PageRun run) override { std::ignore = mapping_.map_all(run, Access::read); }
   [[nodiscard]] bool unmap(std::span<const PageRun> runs) override { return unmapper_.unmap(runs); }
@@ -31,11 +32,7 @@ class OwnPageTable final : public OwnPages {
   NodeLink& link_;
   const Userfault& mapping_;
   Unmapper unmapper_{block_address};
-  /// A second mapping of the block's file, where a frame appears only by reach(), and any other access fails.
-  /// So the node's hole ends a copy at whatever byte it has got to.
-  Region alias_;
-  Userfault alias_watch_;
-  FileMark alias_mark_;
+  Alias alias_;
   std::uint64_t signals_ = 0;
 };
 

@@ -50,6 +50,14 @@ void RankLanes::forget(std::span<const std::byte> bytes) {
   if (uses_rings_) rings_->forget(bytes);
 }
 
+void RankLanes::hold(Lane lane) {
+  if (raw(lane) >= by_socket && lane != nowhere) sockets_->hold(Lane{raw(lane) - by_socket});
+}
+
+void RankLanes::hold_none() {
+  if (uses_sockets_) sockets_->hold_none();
+}
+
 void RankLanes::flush() {
   if (uses_rings_) rings_->flush();
   if (uses_sockets_ && !holds_packets_) sockets_->flush();

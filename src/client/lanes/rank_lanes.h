@@ -40,6 +40,8 @@ class RankLanes final : public Lanes {
   [[nodiscard]] Lane open(const LaneAddress& other) override;
   void send(Lane lane, const LaneRecord& record, const Payload& payload) override;
   void forget(std::span<const std::byte> bytes) override;
+  void hold(Lane lane) override;
+  void hold_none() override;
   void flush() override;
   void receive(std::vector<Arrival>& arrivals) override;
   [[nodiscard]] bool sending() const override { return uses_sockets_ && sockets_->sending(); }

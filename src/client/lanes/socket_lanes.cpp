@@ -91,6 +91,8 @@ class SocketLane {
   [[nodiscard]] std::uint64_t name() const { return other_.name; }
   [[nodiscard]] bool awaits_call() const { return possible_ && own_.name > other_.name && !socket_; }
   [[nodiscard]] bool sending() const { return sent_ < sealed_; }
+  /// More than shares a packet or two.
+  [[nodiscard]] bool has_much() const { return out_.size() > sealed_ + longest_trimmed; }
   /// Nobody should wait for one that a firewall holds up, or whose other end has stopped.
   [[nodiscard]] bool draining() const { return sending() && boot_time() - moved_at_ < stall; }
   [[nodiscard]] pollfd wanted() const {
@@ -145,13 +147,17 @@ class SocketLane {
     bytes = bytes.first(bytes.size() - zeros);
     const RecordHead head{record, static_cast<std::uint32_t>(bytes.size()),
                           static_cast<std::uint32_t>(zeros)};
-    for (const wire::Bytes part : {wire::Bytes{std::as_bytes(std::span{&head, 1})}, bytes}) {
-      if (!wire::add_to_frame(out_, sealed_, *ours_, part)) return fail();
+    plain_.append(&head, sizeof head);
+    if (bytes.size() <= page_size) {
+      plain_.append(bytes.data(), bytes.size());
+    } else if (!encrypt_plain() || !wire::add_to_frame(out_, sealed_, *ours_, bytes)) {
+      return fail();
     }
-    if (out_.size() - sealed_ >= full_frame) flush();
+    if (out_.size() - sealed_ + plain_.size() >= full_frame) flush();
   }
 
   void flush() {
+    if (!encrypt_plain()) return fail();
     if (out_.size() > sealed_) {
       if (!wire::seal_frame(out_, sealed_, *ours_)) return fail();
       sealed_ = out_.size();
@@ -199,10 +205,17 @@ class SocketLane {
     if (own_.name < other_.name) redial_at_ = boot_time() + redial_pause_;
     socket_.reset();
     out_.clear();
+    plain_.clear();
     sent_ = sealed_ = 0;
   }
 
  private:
+  bool encrypt_plain() {
+    const bool done = plain_.size() == 0 || wire::add_to_frame(out_, sealed_, *ours_, plain_.bytes());
+    plain_.clear(SIZE_MAX);
+    return done;
+  }
+
   void use(std::unique_ptr<OwnSocket> socket) {
     socket_ = std::move(socket);
     failed_ = false;
@@ -239,6 +252,7 @@ class SocketLane {
   std::unique_ptr<wire::Cipher> ours_ = cipher_for(own_, other_, 0);
   std::unique_ptr<wire::Cipher> theirs_ = cipher_for(other_, own_, 0);
   std::unique_ptr<OwnSocket> socket_;
+  wire::Buffer plain_;  ///< Small records, which share one call of the cipher.
   wire::Buffer out_;
   std::size_t sent_ = 0;
   std::size_t sealed_ = 0;  ///< An unfinished frame follows.
@@ -267,13 +281,20 @@ class SocketLanes final : public Lanes {
 
   void send(Lane lane, const LaneRecord& record, const Payload& payload) override {
     lanes_.at(raw(lane)).add(record, payload.bytes);
-    if (record.kind == LaneRecord::Kind::meeting) urgent_.push_back(lane);
+    if (record.kind == LaneRecord::Kind::meeting) urgent_.push_back(lane), std::erase(held_, lane);
+  }
+
+  void hold(Lane lane) override { held_.push_back(lane); }
+  void hold_none() override {
+    if (!held_.empty()) held_.clear(), flush();
   }
 
   void flush() override {
     for (const Lane lane : urgent_) lanes_[raw(lane)].flush();
     urgent_.clear();
-    std::ranges::for_each(lanes_, &SocketLane::flush);
+    for (std::uint32_t index = 0; index < lanes_.size(); ++index) {
+      if (lanes_[index].has_much() || std::ranges::count(held_, Lane{index}) == 0) lanes_[index].flush();
+    }
   }
 
   void receive(std::vector<Arrival>& arrivals) override {
@@ -350,6 +371,7 @@ class SocketLanes final : public Lanes {
   const LaneBell* bell_;
   std::deque<SocketLane> lanes_;
   std::vector<Lane> urgent_;  ///< What waits in these has further hops to make.
+  std::vector<Lane> held_;
   std::list<Caller> callers_;
   std::vector<pollfd> wanted_;
 };
