@@ -31,9 +31,19 @@ A job with a checkpoint from an earlier attempt never changes sides. It ends whe
 
 glibc's libm has variants for FMA with AVX2, FMA4, AVX and SSE4.1. The last two change the encoding or serve exact functions, so only the first two count. Comparing all of `cpuid` would part hosts that differ only in AVX-512 or in microcode.
 
+## Modules
+
+| Was unseen | Rule |
+| --- | --- |
+| Closed within a step | The hook that every object calls as it is loaded notes it, and the next step compares it. A step that loads nothing pays nothing more |
+| Newer than the process | It was left out, as the work of the job's own compiler. Now it replaces the record's entry and conflicts with nothing. That also ended a false refusal of a job that makes a module for each phase. Such modules take at most half of the room, since temporary names never end |
+| Found in another folder | It is known by the name that a search would find it by. Its file name alone would refuse ranks that load `0/a.so` and `1/a.so`, and Python has many a `_core.so` |
+
+A module that a user installs between a restarted rank's start and its `dlopen` has the same times and calls as one that the rank's compiler makes. The two tests differ only in their names for the file.
+
 ## What it does not see
 
-Libraries that choose by processor themselves, such as OpenBLAS. An upgrade of the system's libm. A module that is loaded after the job's last step, closed within a step, or found in another folder. Ranks of one executable that mean to link different builds under one name are refused.
+Libraries that choose by processor themselves, such as OpenBLAS. An upgrade of the system's libm. A module that is loaded after the job's last step, or that the program's own search finds in another folder. Ranks of one executable that mean to link different builds under one name are refused.
 
 The record keeps its format: the count of libraries is in bytes that earlier versions left zero.
 

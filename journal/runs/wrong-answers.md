@@ -18,6 +18,7 @@ These are the 25 rows that the README had at 0e5d7afe, and those found since. A 
 | A shared log on NFS | Refused for `fdsm_keep_file`. Under a prefix it is refused only if it is open at a checkpoint, and that has no test |
 | A NetCDF-4 file after a power cut; a lost host's HDF5 lock | [Fixed](../output-of-lost-hosts.md), against mocks and not real NFS |
 | A rebuilt linked library; another kind of processor | [Refused](../a-restart-runs-the-same-build.md), or the job keeps off that host |
+| `hdf5-worker-leaves-it-open` | Refused: `_exit` runs no handler of HDF5's, so it leaves the undo file, and the next checkpoint finds that abandoned |
 | A wide atomic with a static libatomic | Refused, if it is linked by pkg-config or CMake |
 
 ## No fix, and what contains it
@@ -31,6 +32,8 @@ These are the 25 rows that the README had at 0e5d7afe, and those found since. A 
 | `phases-share-a-name` | One restart's calls are those of a sound program | Every other change of phase is refused |
 | `rotated-log-repeats-steps` | A file with no saved text keeps its identity through a copy and a truncation | `fdsm_keep_files` |
 | `hdf5-killed-in-a-write` | Nothing sees a process that has not loaded the library | Nothing |
+| `unseen-input-changes` | [Nothing tells a wrapper's read from a stranger's](../inputs-before-every-attempt.md#what-is-left), or a switch from an output | Files that appear, and jobs under `join`, are compared |
+| `unseen-library-changes` | [An installation in a restart's first moments](../a-restart-runs-the-same-build.md#modules) looks like the job's own compiler | Every other module is compared |
 | `exec-loses-family` | Nothing sees a raw `exec`, and [no mark outlasts a process that clears it](../exec-confirms.md) | Every `exec` through libc confirms |
 
 ## Narrowed, with a design left to try
@@ -39,7 +42,4 @@ These are the 25 rows that the README had at 0e5d7afe, and those found since. A 
 | --- | --- | --- |
 | `pinned-buffer` | Raw calls, which have no fix. MPI's windows, `MPI_Get`, file reads, neighbourhood collectives and MPI 4 calls | [Copy or refuse](../closing-pins.md) in those too |
 | `emulated-atomics` | A site that turns from private data to the block, until its uses double | An exact check, which cost 35 to 53 ms a use on an 8 MB tile |
-| `unseen-input-changes` | Files that only a wrapper or a command reads, missing ones, and jobs under `join` | Watch under `join`; record a missing file |
-| `unseen-library-changes` | Modules from `dlopen` that move, are closed within a step, or are newer than the process | Record at the `dlopen` |
 | `unseen-stream-loses-lines` | libc++, and a static libstdc++ | Refuse where the streams cannot be found |
-| `hdf5-worker-leaves-it-open` | A worker's `_exit(0)` with its file open and changed | Refuse that checkpoint too |

@@ -22,6 +22,11 @@ void add_job(CLI::App& command, launch::Order& order, std::function<Result<int>(
       "the ranks of a job that restores may load each other's stores first");
   add_duration(command, "--max-lost", order.max_lost,
                "The most work that a failure may undo, in a program that calls fdsm_step");
+  command
+      .add_option("--may-change", order.may_change,
+                  "A file that the job reads, and that may differ when it goes on; * and ? match")
+      ->allow_extra_args(false)
+      ->type_name("FILE");
   static const std::map<std::string, int> signals{
       {"USR1", SIGUSR1}, {"SIGUSR1", SIGUSR1}, {std::to_string(SIGUSR1), SIGUSR1},
       {"USR2", SIGUSR2}, {"SIGUSR2", SIGUSR2}, {std::to_string(SIGUSR2), SIGUSR2}};

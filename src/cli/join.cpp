@@ -56,6 +56,7 @@ void add_join(CLI::App& app) {
       ->transform(without_leading_zeros)
       ->type_name("N")
       ->needs(launches);
+  command.add_flag("--restarts", *options->order.has_started_ranks)->group("");
   add_job(command, options->order, [&command, options, launcher]() -> Result<int> {
     FDSM_TRY(rehearsal::prepare_join(*options, !launcher->empty()));
     if (launcher->empty()) return launch::join_job(*options);

@@ -83,11 +83,6 @@ void add_run_options(CLI::App& command, const std::shared_ptr<launch::RunOptions
       ->transform(without_leading_zeros)
       ->type_name("N")
       ->check(CLI::Range(0, INT32_MAX).description(""));
-  command
-      .add_option("--may-change", order.may_change,
-                  "A file that the job reads, and that may differ when it goes on; * and ? match")
-      ->allow_extra_args(false)
-      ->type_name("FILE");
   command.add_flag("--no-node-restart", options->keep_nodes_down,
                    "A node that dies stays down, and its rank moves to another");
   add_duration(command, "--wait-for-hosts", options->limits.wait_for_hosts,

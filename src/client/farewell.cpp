@@ -42,9 +42,9 @@ int true_status(int status) {
   return (status & 0xff) == 0 && failed_process == ::getpid() ? EXIT_FAILURE : status;
 }
 
-void note_exit(int status) {
+void note_exit(int status, bool runs_handlers) {
   if (status == 0) vouching::vouch();
-  if (status == 0) rewritten_files::keep_all();
+  if (status == 0) rewritten_files::keep_all(runs_handlers);
   Farewell* farewell = own_farewell();
   if (farewell == nullptr) return;
   farewell->status = status & 0xff;
@@ -54,7 +54,7 @@ void note_exit(int status) {
 // Registered as the library is loaded, so that it runs after the program's own exit handlers.
 [[maybe_unused]] const int hears_exit = ::on_exit(
     [](int status, void*) {
-      note_exit(true_status(status));
+      note_exit(true_status(status), true);
       // glibc then goes on with the remaining handlers.
       if (true_status(status) != status) std::exit(EXIT_FAILURE);
     },
@@ -146,7 +146,7 @@ RankHandle::~RankHandle() {
 extern "C" {
 
 void _exit(int status) {
-  note_exit(true_status(status));
+  note_exit(true_status(status), false);
   next_exit(true_status(status));
   __builtin_unreachable();
 }

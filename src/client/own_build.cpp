@@ -15,6 +15,7 @@
 #include "client/connection/process.h"
 #include "client/interpose/interposed.h"
 #include "client/interpose/loaded_object.h"
+#include "system/environment.h"
 #include "system/files.h"
 
 namespace fdsm {
@@ -69,10 +70,18 @@ struct Found {
   std::string path;
   std::string id{};        ///< If it has none, the file's bytes count.
   bool is_linked = false;  ///< The program, or a library that some object needs.
+  bool is_recent = false;  ///< It may have taken the place of another with its path.
 };
+
+/// Loaded since the last look. Use it only in a visit of the loaded objects, which keeps other threads out.
+std::vector<Found>& recent_modules() {
+  static auto& modules = *new std::vector<Found>;
+  return modules;
+}
 
 std::vector<Found> loaded_objects(const std::string& program) {
   std::vector<Found> found;
+  any_loaded_object([&](const LoadedObject&) { return found.swap(recent_modules()), true; });
   any_loaded_object([&](const LoadedObject& object) {
     const auto needs_it = [&](const LoadedObject& user) { return user.needs(object); };
     found.push_back(object.path().empty() ? Found{program, linkers_id_of(object), true}
@@ -81,6 +90,27 @@ std::vector<Found> loaded_objects(const std::string& program) {
     return false;
   });
   return found;
+}
+
+/// A search may find a module in another folder next time, so its name is what was searched for. Modules that
+/// are loaded by their paths share file names.
+std::string name_of_module(const std::string& path) {
+  if (const std::size_t packages = path.rfind("/site-packages/"); packages != std::string::npos)
+    return path.substr(packages);
+  std::error_code missing;
+  for (const char* variable : {"LD_LIBRARY_PATH", "PYTHONPATH"}) {
+    std::vector<fs::path> earlier;
+    std::istringstream list{std::string{environment_variable(variable)}};
+    for (std::string folder; std::getline(list, folder, ':');) {
+      const fs::path name = fs::path{path}.lexically_relative(fs::absolute(folder, missing));
+      const auto hides = [&](const fs::path& other) { return fs::exists(other / name, missing); };
+      const bool is_sought = variable[0] == 'P' || !name.has_parent_path();
+      if (!name.empty() && *name.begin() != ".." && is_sought && std::ranges::none_of(earlier, hides))
+        return "/" / name;
+      earlier.emplace_back(folder);
+    }
+  }
+  return path;
 }
 
 /// For a child of fork, which must keep out of the loader.
@@ -100,6 +130,19 @@ std::uint32_t short_digest_of(std::string_view text) {
 
 }  // namespace
 
+void note_module(std::uintptr_t address) {
+  constexpr std::size_t most_unseen = 4096;  // A process may never look.
+  any_loaded_object([&](const LoadedObject& object) {
+    if (!object.contains(address)) return false;
+    if (!object.path().empty() && recent_modules().size() < most_unseen) {
+      const auto needs_it = [&](const LoadedObject& user) { return user.needs(object); };
+      recent_modules().push_back(
+          {std::string{object.path()}, linkers_id_of(object), any_loaded_object(needs_it), true});
+    }
+    return true;
+  });
+}
+
 void OwnBuild::look_at_loaded_objects() {
   own_.processor = kind_of_processor();
   std::error_code missing;
@@ -112,30 +155,31 @@ void OwnBuild::look_at_loaded_objects() {
 
   // If the record has no room for all, it gets those that somebody has built last.
   std::multimap<fs::file_time_type, job::Library, std::greater<>> newest_first;
-  for (const auto& [given, id, is_linked] : found) {
+  for (const auto& [given, id, is_linked, is_recent] : found) {
     const std::string path = given.starts_with("linux-vdso") ? given : fs::absolute(given, missing).string();
-    if (!names_.emplace(path, 0).second || may_be_upgraded(path)) continue;
-    // A module that is newer than this process is the job's own work, as from a compiler that it runs.
-    if (!is_linked && fs::last_write_time(path, missing) > loaded_at) continue;
-    // The loader may find a linked library in another folder next time. Modules share names across folders.
-    const std::string name = is_linked ? fs::path{path}.filename().string() : path;
+    if ((!seen_.insert(path).second && !is_recent) || may_be_upgraded(path)) continue;
+    // The loader may find a linked library in another folder next time.
+    const std::string name = is_linked ? fs::path{path}.filename().string() : name_of_module(path);
     const std::string code = id.empty() ? read_file(path).value_or("") : id;
     if (code.empty()) continue;
     const job::Library library{short_digest_of(owner + name), short_digest_of(code)};
-    const auto has_that_name = [&](const auto& entry) { return entry.second == library.name; };
-    if (std::ranges::any_of(names_, has_that_name)) continue;
-    names_[path] = library.name;
-    newest_first.emplace(fs::last_write_time(path, missing), library);
+    const auto [known, is_first] = paths_.emplace(library.name, path);
+    if (known->second != path) continue;
+    if (const auto built = fs::last_write_time(path, missing);
+        !is_linked && (!is_first || built > loaded_at)) {
+      own_.made.push_back(library);
+    } else {
+      newest_first.emplace(built, library);
+    }
   }
   for (const auto& [built, library] : newest_first) own_.libraries.push_back(library);
 }
 
 std::string OwnBuild::difference() const {
   if (!record_.build.conflicts_with(own_)) return "";
-  for (const auto& [path, name] : names_) {
-    const auto own = std::ranges::find(own_.libraries, name, &job::Library::name);
-    if (own != own_.libraries.end() && record_.build.conflicts_with(*own))
-      return "another build of " + fs::path{path}.filename().string();
+  for (const job::Library& own : own_.libraries) {
+    if (record_.build.conflicts_with(own))
+      return "another build of " + fs::path{paths_.at(own.name)}.filename().string();
   }
   return "another kind of processor, on which libm gives other bits";
 }
@@ -149,6 +193,8 @@ job::Tried<> OwnBuild::compare(Connection& connection, Timeout timeout) {
   JOB_TRY(after);
   record_ = *after;
   objects_compared_ = objects;
+  // Another rank may replace what this one has loaded earlier.
+  if (!record_.build.conflicts_with(own_)) own_ = {.processor = own_.processor};
   return {};
 }
 
@@ -173,6 +219,7 @@ void OwnBuild::after_restore(Connection& connection) const {
 
 job::Tried<> OwnBuild::before_step(Connection& connection, Timeout timeout) {
   const std::scoped_lock lock{mutex_};
+  note_end_of_start();
   const int before = objects_compared_;
   if (before == 0) return {};
   JOB_TRY(compare(connection, timeout));

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "job/record.h"
 
@@ -31,8 +32,9 @@ class OwnBuild {
   mutable std::mutex mutex_;
   job::JobRecord record_;
   const std::uint32_t attempt_;
-  job::Build own_;
-  std::map<std::string, std::uint32_t> names_;  ///< Library::name by path, or zero for what is not compared.
+  job::Build own_;  ///< What has been loaded since the last comparison that it has passed.
+  std::set<std::string> seen_;
+  std::map<std::uint32_t, std::string> paths_;  ///< By Library::name.
   int objects_compared_ = 0;
 };
 

@@ -11,6 +11,9 @@ namespace fdsm::job {
 
 /// Has a path that leads to the pipe, unless the rank cannot see the launcher's process.
 inline constexpr const char* opened_files_variable = "FDSM_OPENED_FILES";
+/// Has the stamps of the files that have appeared since the job missed them, each with spaces after it. A
+/// rank that reads one before its first step would start otherwise than the job did, and ends.
+inline constexpr const char* new_files_variable = "FDSM_NEW_FILES";
 /// Tells that pipe from whatever else the path may lead to.
 inline constexpr mode_t opened_files_mode = S_IFIFO | S_ISVTX | S_IRUSR | S_IWUSR;
 
@@ -21,6 +24,7 @@ enum class FileUse : char {
   /// Opened for both, as Fortran does by default. It counts as written until it is `left_as_found`.
   either = 'e',
   left_as_found = 'l',
+  missed = 'm',  ///< Before the first step. If it is missed again later, it steers the job and is `written`.
 };
 
 inline constexpr std::size_t stamp_digits = 16;

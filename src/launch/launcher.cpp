@@ -458,15 +458,6 @@ Tried<> Launcher::start_attempt() {
                                   has_loaded_a_result(record_, order_)});
 }
 
-std::string Launcher::changed_input(bool has_rank_zero) {
-  if (record_.filling != 0) return "";
-  std::vector<std::string> may_change = order_.may_change;
-  for (const char* ours : {"node-*", "rank-*.pid", "cluster.toml"})
-    may_change.push_back(site_.folder.root / ours);
-  if (!record_.has_checkpoint || was_asked_by_hand(order_)) may_change = {"*"};
-  return input_watch_.changed_file(record_, has_rank_zero, may_change);
-}
-
 Tried<> Launcher::take_up_attempt() {
   const std::vector<NodeId> placement = job::placement(record_);
   const job::NodeSet needed = job::set_of(placement) & own_nodes_;
@@ -501,10 +492,10 @@ Tried<> Launcher::take_up_attempt() {
     attempt_->lose(fmt::format("node {} was lost", raw(job::members(missing).front())));
   } else if (digest_of_program(supervisor_.program().path, order_.command) != order_.program_digest) {
     end_run({1, "the program has changed since the job started; --resume carries on with the new one"});
-  } else if (const std::string path = changed_input(has_rank_zero); !path.empty()) {
-    end_run({1, fmt::format("{} has changed since the job read it. Put it back, or give --continue if that "
-                            "does not matter now, or --may-change if it never does",
-                            path)});
+  } else if (const std::string why =
+                 input_watch_.objection(record_, order_, site_.folder.root, has_rank_zero);
+             !why.empty()) {
+    end_run({1, why});
   } else if (const Result<> started = (record_.filling != 0 ? RankInput{.standard = null_device(),
                                                                         .command = archiving_.loader(
                                                                             record_, limits_.give_up_after)}

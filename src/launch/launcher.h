@@ -79,7 +79,6 @@ class Launcher {
   job::Tried<> start_attempt();
   job::Tried<> take_up_attempt();
   /// A file that keeps this attempt from going on where the last one stopped, or nothing.
-  [[nodiscard]] std::string changed_input(bool has_rank_zero);
   job::Tried<> attend_attempt();
 
   job::Tried<> submit(const job::Event& event);

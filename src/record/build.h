@@ -21,6 +21,9 @@ inline constexpr std::size_t most_libraries = 192;
 struct Build {
   std::uint8_t processor = 0;  ///< The features by which libm chooses its code. Zero until a rank has said.
   std::vector<Library> libraries{};
+  /// Only in a rank's own: modules that are newer than its process, as from a compiler that it runs. They
+  /// conflict with nothing, and later attempts must find the last.
+  std::vector<Library> made{};
   bool operator==(const Build&) const = default;
 
   /// Ranks need not load the same libraries, so one of an unknown name is no conflict.
@@ -34,12 +37,20 @@ struct Build {
   }
   /// Returns whether anything was new.
   bool take_in(const Build& other) {
-    const std::size_t before = libraries.size();
+    const std::vector<Library> before = libraries;
     for (const Library& one : other.libraries) {
       if (libraries.size() < most_libraries && std::ranges::count(libraries, one.name, &Library::name) == 0)
         libraries.push_back(one);
     }
-    return std::exchange(processor, other.processor) == 0 || libraries.size() != before;
+    for (const Library& one : other.made) {
+      const auto known = std::ranges::find(libraries, one.name, &Library::name);
+      if (known != libraries.end()) {
+        *known = one;
+      } else if (libraries.size() < most_libraries / 2) {  // A job may make new names without end.
+        libraries.push_back(one);
+      }
+    }
+    return std::exchange(processor, other.processor) == 0 || libraries != before;
   }
 };
 

@@ -67,5 +67,6 @@ fdsm_user_test(launch.join test_join.py CLASS Join SANITIZED ALSO_UNLENT)
 # Open MPI leaks by design, which a sanitizer would report.
 if(TARGET example-mpi-heat)
   fdsm_user_test(launch.mpi test_join.py CLASS Mpi)
-  set_property(TEST launch.mpi APPEND PROPERTY ENVIRONMENT MPIEXEC=${MPIEXEC_EXECUTABLE})
+  fdsm_user_test(launch.input_files.join test_input_files.py CLASS UnderJoin)
+  set_property(TEST launch.mpi launch.input_files.join APPEND PROPERTY ENVIRONMENT MPIEXEC=${MPIEXEC_EXECUTABLE})
 endif()

@@ -131,13 +131,12 @@ class OnOneHost(BuildTest):
         with known_issue("same-named-programs-refused"):
             self.assertEqual(status, 0, output)
 
-    def test_a_module_that_the_loader_finds_in_another_folder_should_count_too(self):
+    def test_a_module_that_the_loader_finds_in_another_folder_counts_too(self):
         self.build("lib/module.so", 1)
         self.build("other/module.so", 100)
         search = f"LD_LIBRARY_PATH={os.environ['LD_LIBRARY_PATH']}:{self.folder}/other"
-        status, output = self.job(event=f"rm lib/module.so; {KILL}", variables=["MODULE=module.so", search])
-        with known_issue("unseen-library-changes"):
-            self.assertNotEqual(status, 0, output)
+        result = self.job(event=f"rm lib/module.so; {KILL}", variables=["MODULE=module.so", search])
+        self.assert_refused("another build of module.so", result)
 
     def test_libfdsm_may_be_upgraded(self):
         library = (BUILD / "lib/libfdsm.so.0").read_bytes()

@@ -1,13 +1,16 @@
 """A job does not go on with other input files, and goes on with those that it changes itself."""
 
 import contextlib
+import itertools
+import os
 import shutil
 import sys
 import unittest
 from pathlib import Path
 
 from jobs import AS_UNIT, HostsTest, steps
-from user import FDSM, Background, attempt, run
+from known_issue import known_issue
+from user import FDSM, Background, attempt, cluster, run
 
 # Its first argument runs before the first step of each attempt, and its second in each step.
 # Rank 0 is killed once, after step 3.
@@ -29,6 +32,7 @@ for step in range(step + 1, 6):
 print("total", step)
 """
 READ = "open('file').read()"
+OPTIONAL = "os.path.exists('more') and open('more').read()"
 
 
 class InputTest(HostsTest):
@@ -109,6 +113,92 @@ class OnOneHost(InputTest):
 
     def test_a_wrapper_may_write_the_file_at_each_start(self):
         self.assert_finishes(self.job(READ, wrapper="echo $$ >file; export TAG=$$; "))
+
+    def assert_appeared(self, result):
+        status, output = result
+        self.assertEqual((status, steps("total", output)), (1, []), output)
+        self.assertIn("/more has appeared", output)
+
+    def test_an_optional_input_that_appears_is_refused_however_it_was_sought(self):
+        libc = "import ctypes; libc = ctypes.CDLL('libc.so.6'); "
+        for read in (
+            OPTIONAL,
+            "os.access('more', os.R_OK) and open('more')",
+            "try: open('more')\nexcept OSError: pass",
+            libc + "libc.fopen(b'more', b'r')",
+        ):
+            with self.subTest(read):
+                Path("killed").unlink(missing_ok=True), Path("more").unlink(missing_ok=True)
+                self.assert_appeared(self.job(read, meanwhile="echo 2 >more", options=["--fresh"]))
+
+    def test_that_refusal_lasts_until_the_file_is_gone_or_accepted(self):
+        read = OPTIONAL + "; 'QUITS' in os.environ and sys.exit(3)"
+        self.assert_appeared(self.job(read, meanwhile="echo 2 >more"))
+        self.assert_appeared(self.job(read, before=AS_UNIT))
+        os.rename("more", "aside")
+        self.assertEqual(self.job(read, before=(*AS_UNIT, "env", "QUITS=1"))[0], 3)
+        os.rename("aside", "more")
+        self.assert_appeared(self.job(read, before=AS_UNIT))
+        self.assert_finishes(self.job(read, options=["--continue"]))
+
+    def test_a_missing_file_may_appear_if_the_job_makes_it_awaits_it_or_does_not_read_it(self):
+        for at_start, in_step, meanwhile in (
+            (OPTIONAL, "open('more', 'a').write('x')", ""),
+            ("os.path.exists('more') or os.system('echo 1 >more'); open('more')", "", ""),
+            ("os.path.exists('more')", "os.system('echo x >>more')", ""),
+            ("", OPTIONAL, "echo 2 >more"),
+            ("", f"step in (3, 4) and {OPTIONAL}", "echo 2 >more"),
+        ):
+            with self.subTest((at_start, in_step)):
+                Path("killed").unlink(missing_ok=True), Path("more").unlink(missing_ok=True)
+                self.assert_finishes(self.job(at_start, in_step, meanwhile, options=["--fresh"]))
+
+    def test_a_kept_file_that_a_command_writes_is_no_input(self):
+        for keep, first in itertools.product(("keep_file", "keep_files"), (2, 4)):
+            with self.subTest((keep, first)):
+                Path("killed").unlink(missing_ok=True), Path("log").unlink(missing_ok=True)
+                seek = f"os.path.exists('log'), block.{keep}('log'); step = block"
+                Path("model.py").write_text(MODEL.replace("step = block", seek))
+                write = f"step >= {first} and os.system('echo x >>log')"
+                self.assert_finishes(self.job("", write, "echo x >>log", options=["--fresh"]))
+                self.assertEqual(Path("log").read_text(), "x\n" * (6 - first))
+
+    def test_one_that_has_appeared_and_been_read_is_compared_like_any_other(self):
+        make = "os.path.exists('more') or os.system('echo 1 >more'); open('more')"
+        status, output = self.job(make, meanwhile="echo 2 >more")
+        self.assertEqual((status, "more has changed" in output), (1, True), output)
+
+    def test_one_that_is_only_sought_should_count_too(self):
+        status, output = self.job("print('switch', os.path.exists('more'))", meanwhile="touch more")
+        with known_issue("unseen-input-changes"):
+            self.assertEqual(status, 1, output)
+
+
+class UnderJoin(InputTest):
+    def job(self, at_start, in_step, meanwhile, *options):
+        mpirun = f"{os.environ['MPIEXEC']} --allow-run-as-root --oversubscribe --bind-to none -n 2"
+        command = FDSM, "join", "--dir", self.dir, "--launcher", mpirun, *options, "--"
+        program = sys.executable, "model.py", at_start, in_step
+        return attempt("env", f"MEANWHILE={meanwhile}", *command, *program)
+
+    def setUp(self):
+        super().setUp()
+        self.enterContext(cluster(self.dir, 5))
+
+    def test_a_file_that_any_rank_has_read_is_compared_until_the_user_accepts_it(self):
+        read = f"rank == 1 and {READ}"
+        self.assert_refused(self.job(read, "", "echo 2 >file"))
+        self.assert_finishes(self.job(read, "", "", "--continue"), 2)
+
+    def test_one_that_was_missing_is_too(self):
+        status, output = self.job(OPTIONAL, "", "echo 2 >more")
+        self.assertEqual((status, "more has appeared" in output), (1, True), output)
+
+    def test_one_may_change_if_another_rank_writes_it_or_the_option_names_it(self):
+        write = "block.barrier(); rank == 1 and open('file', 'a').write('x')"
+        self.assert_finishes(self.job(f"rank == 0 and {READ}", write, ""), 2)
+        Path("killed").unlink()
+        self.assert_finishes(self.job(READ, "", "echo 2 >file", "--fresh", "--may-change", "file"), 2)
 
 
 class OnHosts(InputTest):

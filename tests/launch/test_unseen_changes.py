@@ -36,28 +36,35 @@ class ModulesAndFiles(InputTest):
             Path("add.c").write_text(f"long add(void) {{ return {add}; }}")
             run("cc", "-shared", "-fPIC", "add.c", "-o", f"{folder}/libadd.so")
 
-    def restarted(self, at_start, in_step, meanwhile):
+    def restarted(self, at_start, in_step, meanwhile, *variables):
         program = sys.executable, "model.py", at_start, in_step
-        status, output = attempt("env", f"MEANWHILE={meanwhile}", *self.command(1), *program)
+        status, output = attempt("env", f"MEANWHILE={meanwhile}", *variables, *self.command(1), *program)
         self.assertIn("restart 1", output)
         return status, steps("total", output)
 
-    def test_one_that_is_closed_again_within_a_step_should_be_compared(self):
+    def test_one_that_is_closed_again_within_a_step_is_compared(self):
         use = LOAD.format("old/libadd.so") + "import _ctypes; _ctypes.dlclose(module._handle)"
-        result = self.restarted("", use, "mv new/libadd.so old")
-        with known_issue("unseen-library-changes"):
-            self.assertEqual(result, (1, []))
+        self.assertEqual(self.restarted("", use, "mv new/libadd.so old"), (1, []))
 
-    def test_so_should_one_that_was_installed_after_the_rank_had_started(self):
+    def test_so_is_one_that_was_installed_after_the_rank_had_started(self):
         install = "first and (__import__('time').sleep(0.1), os.utime('old/libadd.so')); "
         result = self.restarted(install + LOAD.format("old/libadd.so"), "", "mv new/libadd.so old")
-        with known_issue("unseen-library-changes"):
-            self.assertEqual(result, (1, []))
+        self.assertEqual(result, (1, []))
 
-    def test_and_an_optional_input_that_appears(self):
-        read = "import contextlib\nwith contextlib.suppress(OSError): open('more')"
-        result = self.restarted(read, "", "echo 2 >more")
-        with known_issue("unseen-input-changes"):
+    def test_and_one_that_python_finds_in_another_folder(self):
+        find = "path = next(filter(os.path.exists, (f'{one}/libadd.so' for one in sys.path))); "
+        search = f"PYTHONPATH={os.environ['PYTHONPATH']}:{self.folder}/old:{self.folder}/new"
+        load = find + "import ctypes; ctypes.CDLL(path)"
+        self.assertEqual(self.restarted(load, "", "rm old/libadd.so", search), (1, []))
+
+    def test_one_that_each_attempt_builds_anew_may_differ(self):
+        build = "os.system(f'sleep 0.1; cp {\"old\" if first else \"new\"}/libadd.so made.so'); "
+        self.assertEqual(self.restarted(build + LOAD.format("./made.so"), "", ""), (0, [5]))
+
+    def test_one_that_is_installed_while_a_restarted_rank_starts_should_be_compared(self):
+        install = "first or os.system('sleep 0.1; cp new/libadd.so draft; mv draft old/libadd.so'); "
+        result = self.restarted(install + LOAD.format("old/libadd.so"), "", "")
+        with known_issue("unseen-library-changes"):
             self.assertEqual(result, (1, []))
 
     def test_a_file_that_its_own_command_rewrites_should_not_end_it(self):
@@ -65,12 +72,11 @@ class ModulesAndFiles(InputTest):
         with known_issue("own-work-ends-job"):
             self.assertEqual(result, (0, [5]))
 
-    def test_nor_should_a_module_that_it_makes_for_each_phase_and_reuses_after_a_restart(self):
+    def test_a_module_that_it_makes_for_each_phase_is_reused_after_a_restart(self):
         Path("model.py").write_text(PHASES)
         status, output = attempt(*self.command(1), sys.executable, "model.py")
         self.assertIn("restart 2", output)
-        with known_issue("own-work-ends-job"):
-            self.assertEqual(status, 0, output)
+        self.assertEqual(status, 0, output)
 
 
 class Programs(BuildTest):

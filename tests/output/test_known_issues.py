@@ -41,22 +41,6 @@ class KnownIssues(ModelTest):
         with known_issue("hdf5-killed-in-a-write"):
             self.assertIn("it has 7", output)
 
-    def test_a_worker_that_ends_well_with_its_hdf5_file_open_leaves_no_wrong_values(self):
-        output = self.job(python("""
-            import contextlib, h5py
-            block.restore(); h5py.File("out", "w")["saved"] = [7] * 99999; block.checkpoint(1)
-            if os.fork() == 0:
-                file = h5py.File("out", "a"); del file["saved"]
-                file["in its place"] = [8] * 99999; os._exit(0)
-            os.wait()
-            with contextlib.suppress(fdsm.Invalid):
-                block.checkpoint(2)
-            print("it has", {name: int(values[50000]) for name, values in h5py.File("out", "a").items()})
-            """))
-        self.assertIn("it has", output)
-        with known_issue("hdf5-worker-leaves-it-open"):
-            self.assertNotIn("'saved': 8", output)
-
     def test_outside_a_job_an_hdf5_file_of_the_latest_format_opens_after_a_kill(self):
         model = python("""
             import h5py

@@ -459,6 +459,27 @@ class TornWrites(ModelTest):
             """)
         self.assertEqual(set(output.split("flushed")[1:-1]), {"synced /out/.x.fdsm-undo\nsynced /out/x\n"})
 
+    def test_a_worker_that_ends_well_with_its_file_open_and_changed_refuses_the_checkpoint(self):
+        output = self.model("""
+            import h5py
+            block.restore(); h5py.File("out/x", "w")["saved"] = [7] * 99999; block.checkpoint(1)
+            def work(name, flushes):
+                if os.fork() == 0:
+                    file = h5py.File("out/x", "a"); del file["saved"]
+                    file[name] = [8] * 99999; flushes and file.flush(), os._exit(0)
+                assert os.wait()[1] == 0
+            def show():
+                with h5py.File("out/x", "a") as file:
+                    print("it has", {name: int(values[50000]) for name, values in file.items()}, flush=True)
+            work("in its place", False)
+            try:
+                block.checkpoint(2)
+            except fdsm.Invalid as refusal:
+                print(refusal, flush=True)
+            show(), block.checkpoint(2), work("flushed", True), block.checkpoint(3), show()
+            """)
+        self.assertRegex(output, "(?s)open and changed.*it has {'saved': 7}.*it has {'flushed': 8}")
+
     def test_a_workers_stores_are_not_synced_one_by_one(self):
         output = self.model("""
             import h5py

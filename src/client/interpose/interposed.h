@@ -45,6 +45,10 @@ void follow_loading();
 
 /// Returns `result`, which is that of a call that gives a file this name. See job/opened_files.h.
 int report_new_name(int result, int folder, const char* name);
+/// At a step. A file that the process misses from now on is one that it awaits, and no input.
+void note_end_of_start();
+/// For the object at `address`, which has just been loaded and may be gone by the next step. See OwnBuild.
+void note_module(std::uintptr_t address);
 
 /// For the handlers that were installed before the library stood in front of libc.
 void admit_parking_in_handlers();

@@ -12,6 +12,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "client/connection/process.h"
 #include "client/interpose/interposed.h"
 #include "client/output/renames.h"
 #include "job/opened_files.h"
@@ -22,6 +23,8 @@ namespace {
 using job::FileUse;
 
 constinit std::array<char, 64> launchers_pipe{};
+constinit std::string_view new_files;
+constinit std::atomic<bool> has_stepped{false};
 constinit bool has_fortran = false;
 /// For the descriptors of FileUse::either: state_of() when they were opened.
 constinit std::array<std::atomic<std::uint64_t>, 1024> found_as{};
@@ -57,6 +60,12 @@ void send(FileUse use, int folder, std::string_view name, int descriptor) {
   }
   if (length + name.size() >= report.size()) return;
   length += name.copy(&report[length], name.size()) + 1;
+  if (is_open && use != FileUse::written && !has_stepped &&
+      new_files.find({&report[1], job::stamp_digits}) != std::string_view::npos) {
+    say(&report[1 + job::stamp_digits], " has appeared since the job looked for it. ",
+        "Remove it, or give --continue if that does not matter now, or --may-change if it never does");
+    ::_exit(EXIT_FAILURE);
+  }
 
   if (bare(SYS_stat, word(launchers_pipe.data()), word(&status)) != 0 ||
       status.st_mode != job::opened_files_mode)
@@ -68,10 +77,27 @@ void send(FileUse use, int folder, std::string_view name, int descriptor) {
   bare(SYS_close, pipe);
 }
 
+/// A name is reported at most once before the first step and once after it, so a poll costs no system call.
+void note_miss(int folder, std::string_view name) {
+  static constinit std::array<std::atomic<std::uint32_t>, 8192> missed{};
+  constexpr std::size_t most_tries = 16;
+  const std::uint64_t digest = XXH3_64bits_withSeed(name.data(), name.size(), folder);
+  const auto once = static_cast<std::uint32_t>(digest >> 32 << 2 | 1);
+  const std::uint32_t twice = once | 2;
+  for (std::size_t tries = 0; tries < most_tries; ++tries) {
+    auto& slot = missed[(digest + tries) % missed.size()];
+    std::uint32_t found = slot;
+    if (found == (has_stepped ? once : 0) && slot.compare_exchange_strong(found, has_stepped ? twice : once))
+      return send(found == 0 ? FileUse::missed : FileUse::written, folder, name, -1);
+    if (found == 0 || (found | 2) == twice) return;
+  }
+}
+
 /// A file that is read needs its `descriptor`.
 int report(int result, FileUse use, int folder, const char* name, int descriptor = -1) {
   const int error = errno;
-  if (result >= 0 && name != nullptr) send(use, folder, name, descriptor);
+  if (result >= 0 && name != nullptr && use != FileUse::missed) send(use, folder, name, descriptor);
+  if (result < 0 && error == ENOENT && name != nullptr && *name != '\0') note_miss(folder, name);
   errno = error;
   return result;
 }
@@ -101,8 +127,8 @@ int opened(int descriptor, int folder, const char* name, int flags) {
 FILE* opened(FILE* file, const char* name, std::string_view mode) {
   const bool reads = mode.starts_with('r') && mode.find('+') == std::string_view::npos;
   if (file != nullptr && !reads) renames::note_opening(::fileno_unlocked(file));
-  if (file != nullptr)
-    report(0, reads ? FileUse::read : FileUse::written, AT_FDCWD, name, ::fileno_unlocked(file));
+  const int descriptor = file != nullptr ? ::fileno_unlocked(file) : -1;
+  report(descriptor, reads ? FileUse::read : FileUse::written, AT_FDCWD, name, descriptor);
   return file;
 }
 
@@ -143,10 +169,18 @@ template <long call>
 int give_name_at(int from_folder, const char* from, int folder, const char* to, unsigned flags) {
   return named(plain<give_name_at<call>>(from_folder, from, folder, to, flags), folder, to);
 }
+/// The calls that ask whether a file exists. Kind zero is the stat of programs built for glibc before 2.33.
+template <int kind, bool has_folder>
+int seek(long first, const char* second, long c, long d, long e) {
+  const int result = plain<seek<kind, has_folder>>(first, second, c, d, e);
+  return kind == 0 || has_folder
+             ? report(result, FileUse::missed, has_folder ? static_cast<int>(first) : AT_FDCWD, second)
+             : report(result, FileUse::missed, AT_FDCWD, at<char>(static_cast<std::uintptr_t>(first)));
+}
 
 template <auto ours>
-Route route(void* libc, const char* name) {
-  void* const original = ::dlsym(libc, name);
+Route route(void* libc, const char* name, const char* version = nullptr) {
+  void* const original = version != nullptr ? ::dlvsym(libc, name, version) : ::dlsym(libc, name);
   plain<ours> = reinterpret_cast<decltype(ours)>(original);
   return {original, reinterpret_cast<void*>(ours)};
 }
@@ -157,6 +191,7 @@ Route route(void* libc, const char* name) {
   void* const libc = pipe == nullptr ? nullptr : ::dlopen("libc.so.6", RTLD_LAZY | RTLD_NOLOAD);
   if (libc == nullptr) return false;
   std::string_view{pipe}.copy(launchers_pipe.data(), launchers_pipe.size() - 1);
+  if (const char* const stamps = std::getenv(job::new_files_variable)) new_files = ::strdup(stamps);
   report(0, FileUse::read, STDIN_FILENO, "", STDIN_FILENO);
   constexpr int usual_descriptors = 64;
   for (int output = STDOUT_FILENO; output < usual_descriptors; ++output) {
@@ -167,18 +202,34 @@ Route route(void* libc, const char* name) {
   ::dlerror();
   if (has_fortran && !divert(std::array{route<close_file>(libc, "close")})) return false;
   // The other 64-bit twins share their addresses.
-  return divert(std::array{
-      route<open_file>(libc, "open"), route<open_at>(libc, "openat"), route<open_checked>(libc, "__open_2"),
-      route<open_checked>(libc, "__open64_2"), route<create>(libc, "creat"), route<cut>(libc, "truncate"),
-      route<give_name_at<SYS_linkat>>(libc, "linkat"), route<open_stream>(libc, "fopen"),
-      route<reopen_stream>(libc, "freopen"), route<reopen_stream>(libc, "freopen64"),
-      route<give_name<SYS_rename>>(libc, "rename"), route<give_name<SYS_link>>(libc, "link"),
-      route<give_name<SYS_symlink>>(libc, "symlink"), route<give_name_at<SYS_renameat>>(libc, "renameat"),
-      route<give_name_at<SYS_renameat2>>(libc, "renameat2")});
+  return divert(std::array{route<open_file>(libc, "open"),
+                           route<open_at>(libc, "openat"),
+                           route<open_checked>(libc, "__open_2"),
+                           route<open_checked>(libc, "__open64_2"),
+                           route<create>(libc, "creat"),
+                           route<cut>(libc, "truncate"),
+                           route<give_name_at<SYS_linkat>>(libc, "linkat"),
+                           route<open_stream>(libc, "fopen"),
+                           route<reopen_stream>(libc, "freopen"),
+                           route<reopen_stream>(libc, "freopen64"),
+                           route<give_name<SYS_rename>>(libc, "rename"),
+                           route<give_name<SYS_link>>(libc, "link"),
+                           route<give_name<SYS_symlink>>(libc, "symlink"),
+                           route<give_name_at<SYS_renameat>>(libc, "renameat"),
+                           route<give_name_at<SYS_renameat2>>(libc, "renameat2"),
+                           route<seek<0, false>>(libc, "__xstat", "GLIBC_2.2.5"),
+                           route<seek<SYS_stat, false>>(libc, "stat"),
+                           route<seek<SYS_lstat, false>>(libc, "lstat"),
+                           route<seek<SYS_access, false>>(libc, "access"),
+                           route<seek<SYS_faccessat, true>>(libc, "faccessat"),
+                           route<seek<SYS_newfstatat, true>>(libc, "fstatat"),
+                           route<seek<SYS_statx, true>>(libc, "statx")});
 }();
 
 }  // namespace
 }  // namespace fdsm::opening
+
+void fdsm::note_end_of_start() { opening::has_stepped.store(true, std::memory_order_relaxed); }
 
 int fdsm::report_new_name(int result, int folder, const char* name) {
   return opening::launchers_pipe.front() != 0 ? opening::named(result, folder, name) : result;

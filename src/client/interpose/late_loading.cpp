@@ -256,6 +256,7 @@ extern "C" void __gmon_start__() {  // NOLINT(*-reserved-identifier,*-identifier
   if (constructed) bind_to_present_versions(caller);
   if (constructed) bind_to_own_pinners(caller);
   if (constructed) gates::set_up();
+  if (constructed) note_module(caller);
   if (constructed) step_in_front_of_gpus(caller);
   if (follows_loading) step_in_front_of_openmp();
   if (follows_loading) step_in_front_of_mpi(caller);

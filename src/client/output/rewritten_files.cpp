@@ -366,10 +366,11 @@ Result<> save_all(Format format) {
   });
 }
 
-void keep_all() {
+void keep_all(bool runs_handlers) {
   for (const Slot* slot = newest; slot != nullptr; slot = slot->older) {
     const OpenFile& file = slot->file;
-    if (slot->user == ::getpid() && file.undo && !file.is_torn) std::ignore = file.undo->remove();
+    if (slot->user == ::getpid() && file.undo && !file.is_torn && (runs_handlers || !file.listed.has_begun()))
+      std::ignore = file.undo->remove();
   }
 }
 

@@ -26,8 +26,9 @@ void note_steps();
 [[nodiscard]] Result<> note_flush(const char* name);
 /// Likewise all, for a checkpoint. No restart may undo what they now hold.
 [[nodiscard]] Result<> save_all(Format format);
-/// The process ends with success. Takes no lock and allocates nothing.
-void keep_all();
+/// The process ends with success. Takes no lock and allocates nothing. Without exit handlers HDF5 closes no
+/// file, so a listed undo file stays for the rank's next checkpoint to judge.
+void keep_all(bool runs_handlers);
 
 /// Around a call that may move a classic file's data, or write HDF5's metadata. A classic file has an undo
 /// file only during one. So has one that cannot be a ListedUndo. Checkpoints wait for the others.

@@ -75,8 +75,8 @@ std::vector<std::size_t> InputNotes::hosts() const {
   return {found.begin(), found.end()};
 }
 
-std::string changed_file(const InputNote& note, const InputNotes& all,
-                         std::span<const std::string> may_change) {
+InputChanges changes_of(const InputNote& note, const InputNotes& all,
+                        std::span<const std::string> may_change) {
   std::map<std::string, InputFile> suspects = note.files;
   std::erase_if(suspects, [&](const auto& entry) {
     const std::string& path = entry.first;
@@ -89,7 +89,7 @@ std::string changed_file(const InputNote& note, const InputNotes& all,
            stamp_of(path).value_or(entry.second.stamp) == entry.second.stamp;
   });
   // Usually there are none, and no host need read hundreds of others' notes.
-  if (suspects.empty()) return "";
+  if (suspects.empty()) return {};
   std::multimap<std::uint64_t, std::string> by_name;
   for (const auto& [path, file] : suspects) {
     for (const std::uint64_t name : names_of(note.job_id, path)) by_name.emplace(name, path);
@@ -99,7 +99,7 @@ std::string changed_file(const InputNote& note, const InputNotes& all,
       const auto ours = suspects.find(path);
       if (ours == suspects.end()) continue;
       if (ours->second.digest == 0 && ours->second.stamp == theirs.stamp) ours->second.digest = theirs.digest;
-      if (theirs.varies) suspects.erase(ours);
+      if (theirs.varies || (ours->second.stamp == 0 && theirs.stamp != 0)) suspects.erase(ours);
     }
     if (!is_own_file(all.outputs_of(host))) continue;
     std::ifstream outputs{all.outputs_of(host)};
@@ -107,10 +107,15 @@ std::string changed_file(const InputNote& note, const InputNotes& all,
       for (auto [one, last] = by_name.equal_range(name); one != last; ++one) suspects.erase(one->second);
     }
   }
+  InputChanges changes;
   for (const auto& [path, file] : suspects) {
-    if (file.digest == 0 || digest_of_file(path, 1) != file.digest) return path;
+    if (file.stamp == 0) {
+      changes.appeared.push_back(path);
+    } else if (file.digest == 0 || digest_of_file(path, 1) != file.digest) {
+      return {.changed = path, .appeared = {}};
+    }
   }
-  return "";
+  return changes;
 }
 
 }  // namespace fdsm::launch

@@ -14,7 +14,7 @@
 namespace fdsm::launch {
 
 struct InputFile {
-  std::uint64_t stamp = 0;   ///< While stamp_of() gives this, the file need not be read again.
+  std::uint64_t stamp = 0;  ///< While stamp_of() gives this, it need not be read again. Zero: it was missing.
   std::uint64_t digest = 0;  ///< Zero until it has been read.
   bool varies = false;       ///< The job has written it, or has read it again after a change.
 };
@@ -44,9 +44,13 @@ struct InputNotes {
   [[nodiscard]] std::vector<std::size_t> hosts() const;
 };
 
-/// The path of a file in `note` that has other bytes now, and that no host knows the job to change itself.
-/// One that is gone may have been temporary.
-[[nodiscard]] std::string changed_file(const InputNote& note, const InputNotes& all,
-                                       std::span<const std::string> may_change);
+/// Of files that no host knows the job to change itself. One that is gone may have been temporary.
+struct InputChanges {
+  std::string changed;  ///< The path of one that has other bytes now, or nothing.
+  /// Those that were missing. A command of the job may have made them, so they count only if they are read.
+  std::vector<std::string> appeared;
+};
+[[nodiscard]] InputChanges changes_of(const InputNote& note, const InputNotes& all,
+                                      std::span<const std::string> may_change);
 
 }  // namespace fdsm::launch

@@ -7,6 +7,7 @@
 #include <charconv>
 #include <condition_variable>
 #include <mutex>
+#include <ranges>
 #include <set>
 #include <thread>
 #include <unordered_set>
@@ -23,6 +24,8 @@ namespace fs = std::filesystem;
 using job::FileUse;
 
 constexpr int room_for_reports = 1 << 20;
+/// Further ones are not refused. So many fit in one variable.
+constexpr std::size_t most_new_files = 4096;
 constexpr std::chrono::milliseconds between_saves{100};
 constexpr std::chrono::seconds time_for_last_digests{2};
 /// Only one host reads a larger file from a server, which hundreds would overwhelm.
@@ -42,7 +45,8 @@ bool may_be_input(const std::string& path, const std::string& here) {
   if (is_near) return true;
   struct stat status{};
   return std::ranges::none_of(systems, [&](std::string_view start) { return path.starts_with(start); }) &&
-         ::stat(path.c_str(), &status) == 0 && status.st_uid == ::geteuid();
+         (::stat(path.c_str(), &status) == 0 || ::stat(fs::path{path}.parent_path().c_str(), &status) == 0) &&
+         status.st_uid == ::geteuid();
 }
 
 std::string without_dots(const fs::path& path) {
@@ -80,7 +84,9 @@ class InputWatch::Collector {
     open_for_either_.clear();
     note_ = std::move(note);
     read_.clear();
-    for (auto& [path, file] : note_.files) restamp(path, file, stamp_of(path).value_or(file.stamp));
+    for (auto& [path, file] : note_.files) {
+      if (file.stamp != 0) restamp(path, file, stamp_of(path).value_or(file.stamp));
+    }
     unsaved_ = true;
     save();
     wake();
@@ -160,6 +166,8 @@ class InputWatch::Collector {
       if (use == FileUse::linked) {
         own_links_.insert(path);
         if (note_.files.contains(path)) set_aside(note_.files[path]);
+      } else if (use == FileUse::missed) {
+        if (is_input(path)) unsaved_ = note_.files.try_emplace(path).second || unsaved_;
       } else if (use == FileUse::either || use == FileUse::left_as_found) {
         if (use == FileUse::either) note_read(path, stamp);
         note_either(path, use == FileUse::either);
@@ -174,6 +182,10 @@ class InputWatch::Collector {
     return launch::names_of(note_.job_id, path);
   }
 
+  [[nodiscard]] bool is_input(const std::string& path) const {
+    return may_be_input(path, here_) || may_be_input(path, working_folder());
+  }
+
   [[nodiscard]] bool was_only_touched(const std::string& path, const InputFile& file) {
     return !file.varies && file.digest != 0 && fs::file_size(path, ignored_) <= most_bytes_for_all_hosts &&
            digest_of_file(path, 1) == file.digest;
@@ -183,7 +195,7 @@ class InputWatch::Collector {
     std::string path = own_links_.contains(given) ? fs::weakly_canonical(given, ignored_).string() : given;
     if (const std::string source = source_of(path); const auto its_stamp = stamp_of(source))
       std::tie(path, stamp) = std::pair{source, *its_stamp};
-    if (!may_be_input(path, here_) && !may_be_input(path, working_folder())) return;
+    if (!is_input(path)) return;
     InputFile& file = note_.files[path];
     const auto names = names_of(path);
     if (read_[names.front()].contains(path) && stamp != file.stamp && !was_only_touched(path, file))
@@ -274,8 +286,12 @@ InputWatch::~InputWatch() {
   if (collector_) collector_->end(true);
 }
 
-std::string InputWatch::changed_file(const job::JobRecord& record, bool speaks_for_absent,
-                                     std::span<const std::string> may_change) {
+std::string InputWatch::objection(const job::JobRecord& record, const Order& order, const fs::path& folder,
+                                  bool speaks_for_absent) {
+  if (record.filling != 0) return "";
+  std::vector<std::string> may_change = order.may_change;
+  for (const char* ours : {"node-*", "rank-*.pid", "cluster.toml"}) may_change.push_back(folder / ours);
+  if (!record.has_checkpoint || was_asked_by_hand(order)) may_change = {"*"};
   if (collector_) collector_->catch_up();
   notes_.stem = earlier_note_.parent_path() / fmt::format(".fdsm-inputs-{:016x}", record.job_id);
   const bool is_first = speaks_for_absent && !is_own_file(notes_.note_of(host_));
@@ -289,13 +305,18 @@ std::string InputWatch::changed_file(const job::JobRecord& record, bool speaks_f
     for (const auto& [path, theirs] : InputNote::from(notes_.note_of(host), record.job_id).files)
       compared_.files.emplace(path, theirs).first->second.varies |= theirs.varies;
   }
-  return launch::changed_file(compared_, notes_, may_change);
+  InputChanges changes = changes_of(compared_, notes_, may_change);
+  appeared_ = std::move(changes.appeared);
+  if (changes.changed.empty()) return "";
+  return changes.changed +
+         " has changed since the job read it. Put it back, or give --continue if that does not matter now, "
+         "or --may-change if it never does";
 }
 
-void InputWatch::remove_notes() {
+void InputWatch::remove_notes(bool of_all) {
   if (!collector_) return;
   std::exchange(collector_, nullptr)->end(false);
-  for (const std::size_t host : speaks_for_absent_ ? notes_.hosts() : std::vector{host_}) {
+  for (const std::size_t host : speaks_for_absent_ || of_all ? notes_.hosts() : std::vector{host_}) {
     ::unlink(notes_.note_of(host).c_str());
     ::unlink(notes_.outputs_of(host).c_str());
   }
@@ -311,11 +332,19 @@ std::vector<std::string> InputWatch::follow() {
                                              Fd{ends[1]});
     std::thread{&Collector::run, collector_}.detach();
   }
+  std::erase_if(compared_.files, [&](const auto& entry) {
+    const auto& [path, file] = entry;
+    return file.stamp == 0 && !file.varies && stamp_of(path) && std::ranges::count(appeared_, path) == 0;
+  });
+  std::string stamps;
+  for (const std::string& path : appeared_ | std::views::take(most_new_files))
+    stamps += fmt::format("{:<{}x} ", stamp_of(path).value_or(0), job::stamp_digits);
   collector_->begin(std::move(compared_), speaks_for_absent_);
   if (speaks_for_absent_) ::unlink(earlier_note_.c_str());
   // They would still have the files as they were before a --continue.
   for (const std::size_t host : absent_) ::unlink(notes_.note_of(host).c_str());
-  return {fmt::format("{}=/proc/{}/fd/{}", job::opened_files_variable, ::getpid(), collector_->inlet())};
+  return {fmt::format("{}=/proc/{}/fd/{}", job::opened_files_variable, ::getpid(), collector_->inlet()),
+          fmt::format("{}={}", job::new_files_variable, stamps)};
 }
 
 }  // namespace fdsm::launch

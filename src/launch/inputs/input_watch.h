@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "launch/inputs/input_note.h"
-#include "record/record.h"
+#include "launch/order.h"
 
 namespace fdsm::launch {
 
@@ -20,14 +20,14 @@ class InputWatch {
   InputWatch& operator=(const InputWatch&) = delete;
 
   /// Before each attempt. With `speaks_for_absent`, this host takes over the notes of hosts that are not in
-  /// the run. Returns a file that has changed, or nothing.
-  [[nodiscard]] std::string changed_file(const job::JobRecord& record, bool speaks_for_absent,
-                                         std::span<const std::string> may_change);
+  /// the run. Returns why the job must not go on, or nothing. `folder` is the cluster's.
+  [[nodiscard]] std::string objection(const job::JobRecord& record, const Order& order,
+                                      const std::filesystem::path& folder, bool speaks_for_absent);
   /// After that, and before ranks start. The files that the job has read count as they are now. Returns what
   /// to add to the ranks' environment.
   [[nodiscard]] std::vector<std::string> follow();
-  /// The job has finished.
-  void remove_notes();
+  /// The job has finished. `of_all` is for one whose other hosts may not have seen that.
+  void remove_notes(bool of_all = false);
 
  private:
   class Collector;
@@ -36,6 +36,7 @@ class InputWatch {
   const std::size_t host_;
   InputNotes notes_;
   InputNote compared_;
+  std::vector<std::string> appeared_;
   bool speaks_for_absent_ = false;
   std::vector<std::size_t> absent_;
   std::shared_ptr<Collector> collector_;

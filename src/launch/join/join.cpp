@@ -7,6 +7,7 @@
 #include "channel/undo_list.h"
 #include "cluster/whereabouts.h"
 #include "launch/departure.h"
+#include "launch/inputs/input_watch.h"
 #include "launch/join/enlistment.h"
 #include "launch/join/mpi_place.h"
 #include "launch/join/neighbour_watch.h"
@@ -53,8 +54,10 @@ class Member {
         gives_up_on_ranks_(options.give_up_on_ranks) {}
 
   Result<int> run(const std::string& path, const Whereabouts& whereabouts) {
+    inputs_.emplace(whereabouts.input_note(site_), static_cast<NodeId>(rank_));
     Result<int> status = take_part(path, whereabouts);
     const job::JobRecord& record = enlistment_.record();
+    if (record.run == run_ && record.state == State::finished) inputs_->remove_notes(true);
     if (run_ != 0 && record.run == run_) job_watch_.finish(record, rank_ == 0);
     whereabouts.forget_hosts_if_done(site_, record, run_ != 0 && record.run == run_ && !record.active());
     // Under MPI only the last rank to leave is sure to see the end.
@@ -109,13 +112,21 @@ class Member {
   Result<Exit> attend(const std::string& path) {
     signals_ = take_signals();
     job_watch_.follow(enlistment_.record(), rank_ == 0);
+    if (const std::string why =
+            inputs_->objection(enlistment_.record(), order_, site_.folder.root, rank_ == 0);
+        !why.empty()) {
+      blame_ = job::Blame::program;
+      return fail(why);
+    }
+    std::vector<std::string> environment = inputs_->follow();
+    std::ranges::copy(environment_, std::back_inserter(environment));
     auto spare_connection = Connection::attach(connection_.socket_path().c_str());
     if (!spare_connection) return fail(last_error());
     (void)spare_connection->call(call::Patience{true}, call_timeout_);
     neighbours_.emplace(std::move(spare_connection), enlistment_.record(), rank_);
     const auto process = Process::start({.program = path,
                                          .arguments = order_.command,
-                                         .environment = environment_,
+                                         .environment = environment,
                                          // Reading a terminal from another process group would stop the rank.
                                          .input = ::isatty(STDIN_FILENO) != 0 ? null_device() : STDIN_FILENO,
                                          .rank = true,
@@ -273,6 +284,8 @@ class Member {
   ClusterCheck cluster_{site_, order_.ranks, rank_, order_.ranks, call_timeout_};
   Narrator narrator_{site_.config, true};
   Pulse pulse_{site_, static_cast<NodeId>(rank_), {connection_.node()}, call_timeout_};
+
+  std::optional<InputWatch> inputs_;  ///< Each rank stands for a host.
 
   // Once the attempt has begun.
   std::uint32_t run_ = 0;

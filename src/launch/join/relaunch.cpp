@@ -119,6 +119,7 @@ class Relauncher {
                                    "sh", self_, "join"};
     words.insert(words.end(), relaunch_.options.begin(), relaunch_.options.end());
     if (begun || order_.continues) words.emplace_back("--continue");
+    if (begun || order_.is_unit) words.emplace_back("--restarts");
     if (!begun && order_.fresh) words.emplace_back("--fresh");
     if (!begun && order_.accept_loss) words.emplace_back("--accept-loss");
     if (order_.resume) words.emplace_back("--resume");
