@@ -49,12 +49,15 @@ Task Agent::submit(const job::Event& event, job::Submitted& result, const std::f
   for (bool current = false;; current = true) {
     const auto next = job::apply(record_, event);
     result.applied = (allowed == nullptr || (*allowed)()) && next;
-    result.record = result.applied ? *next : record_;
+    // To join another's closing is only to read it. If all wrote, the oldest could lose every swap.
+    const bool writes =
+        result.applied && !(std::holds_alternative<job::CloseBlock>(event) && next->block == record_.block);
+    result.record = writes ? *next : record_;
     if (planted("overtaken-checkpoint-counts") && std::holds_alternative<job::CloseBlock>(event) &&
         record_.block.now == Block::keeping)
       result.applied = false;
-    if (!result.applied && current) co_return;
-    if (result.applied) {
+    if (!writes && current) co_return;
+    if (writes) {
       const Call swap = job::swap_in(*next, context_.layout);
       co_await make(swap);
       if (answer_->value + 1 == next->revision) co_return adopt(*next);

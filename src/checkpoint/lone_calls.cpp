@@ -206,6 +206,8 @@ Task LoneCalls::restore(Lone& lone) {
     if (lone.going()) co_await change(lone, order, ordered);
     const bool too_slow = record_.restore == closed.record.restore;
     if (too_slow && tries < most_doublings_of_a_wait) ++tries;
+    // The winner's next restore may join this one's next closing, and then neither would have made way.
+    if (lone.going() && !ordered.applied && !too_slow) co_await let_others_in(lone);
   } while (lone.going() && !ordered.applied && lone.caller == Lone::Caller::waits);
 
   if (lone.going() && ordered.applied) {

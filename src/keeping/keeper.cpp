@@ -84,7 +84,10 @@ void Keeper::follow_view(ShardId id) {
     if (registration.state != Registration::State::released ||
         (registration.writer && view.steward == context_.self))
       kept.waiting.insert(tenant.node);
-    if (registration.writer && registration.state == Registration::State::run_out) failed.insert(tenant);
+    // Three others may have reset the shard before its lease has run out by this clock.
+    const bool died = registration.state == Registration::State::live && links_.superseded(tenant);
+    if (registration.writer && (died || registration.state == Registration::State::run_out))
+      failed.insert(tenant);
   }
   for (const Peer writer : failed) {
     // One whose end was proved has cost no lease, and does harm only by leaving no generation time to age.

@@ -109,7 +109,13 @@ Routes::Offers Routes::offers(const Route& route) const {
     if (!first) continue;
     const Shape own = suspect(route, way) ? Shape::suspect : Shape::sound;
     const Path path{way, *first};
-    offers[raw(way)] = {path, blocked(route, path) ? Shape::blocked : own, route[way].echoed};
+    offers[raw(way)] = {path, own, route[way].echoed};
+    if (!blocked(route, path)) continue;
+    // A relay may carry batches before it has found a way for its own. It is then still the best guess.
+    const Route& hop = *routes_.find(path.hop);
+    const bool carries =
+        way == Way::relay && !hop.stands_aside && route[way].echoed_at >= hop[Way::direct].asked_at;
+    offers[raw(way)].shape = carries ? Shape::suspect : Shape::blocked;
   }
   if (connected(route)) return offers;
 

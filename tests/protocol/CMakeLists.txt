@@ -9,15 +9,9 @@ foreach(part RANGE 7)
   set_tests_properties(protocol.scenarios.${part} PROPERTIES COST 100 ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${part}")
 endforeach()
 
-# FDSM_SHAKE moves the random numbers. These stories then meet open faults of the engine; see journal/lucky-stories.md.
-set(unshaken PacketLoss.SoDoesOneThatIsNotRenewedBeforeItKnowsOfItsLoss
-             Habits.ACheckpointBetweenTheBarrierAndTheLoadsLeavesTheCopiesInPlace SlowLink.SavesLeaveRoomForHeartbeats
-             Cuts.ASlowBridgeIsNotFloodedEither PacketLoss.HostThatLosesMostOfItsPacketsCostsTheOthersOneFailure
-             CompetingCheckpoints.NoneOfManyIsOvertakenForLong KnownWaits.OneWayCutsOfOneHostCostOneFailure
-             CompetingRestores.SoDoThoseOfTwoNodesThatNeverPause)
-list(JOIN unshaken : unshaken)
+# FDSM_SHAKE moves the random numbers.
 foreach(part RANGE 15)
-  add_test(NAME protocol.shaken.${part} COMMAND protocol_test --gtest_filter=-${unshaken} CONFIGURATIONS shake)
+  add_test(NAME protocol.shaken.${part} COMMAND protocol_test CONFIGURATIONS shake)
   set_tests_properties(protocol.shaken.${part} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=16;GTEST_SHARD_INDEX=${part}")
 endforeach()
 

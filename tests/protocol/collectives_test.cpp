@@ -171,6 +171,41 @@ TEST(Collectives, ScatteredRanksAgreeThroughTimeoutsAndLostMessages) {
   }
 }
 
+// Six nodes meet in pairs first. One has heard from its partner and gone on, when it must repeat itself.
+TEST(Collectives, AReminderDoesNotTellAPartnerItsOwnTerm) {
+  const std::vector nodes{NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}, NodeId{5}};
+  Story story{nodes.size()};
+  const std::vector<Process*> ranks = start_ranks(story, nodes);
+  std::map<NodeId, int> told;
+  bool loses = false;
+  story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+    return from == nodes[0] && carries<msg::Arrive>(batch) && ++told[to] == 1 && to == nodes[1] && loses;
+  });
+  // They begin in a tree, and then try each shape for a lap of meetings.
+  for (int meeting = 0; told != std::map<NodeId, int>{{nodes[1], 1}, {nodes[2], 1}, {nodes[4], 1}};
+       ++meeting) {
+    ASSERT_LT(meeting, 500);
+    told.clear();
+    ASSERT_TRUE(story.all_call(ranks, call::Barrier{}));
+  }
+  told.clear();
+  loses = true;
+  const auto count = static_cast<std::uint32_t>(ranks.size());
+  std::vector<Pending<Answer>> calls;
+  for (std::uint32_t rank = 0; rank < count; ++rank) {
+    if (rank == count - 1) {
+      story.wait(Story::lease / 2);
+      ASSERT_TRUE(told[nodes[1]] > 1 && told[nodes[2]] > 0);
+    }
+    const call::Barrier sum{reduction_of_one(Reduction::sum), values_of(term(rank, 0))};
+    calls.push_back(story.begin(ranks[rank]->call(sum)));
+  }
+  for (const Pending<Answer>& call : calls) {
+    ASSERT_EQ(story.outcome(call), Outcome::ok);
+    EXPECT_EQ(std::get<Combined>((*call)->report).values, values_of(pairwise_sum(count, 0)));
+  }
+}
+
 std::string cause_of(const std::optional<Answer>& answer, Refusal::Effect effect) {
   const auto* refused = answer ? std::get_if<Refusal>(&answer->report) : nullptr;
   return refused != nullptr && refused->effect == effect ? refused->cause : "no such refusal";

@@ -418,6 +418,20 @@ TEST(Cuts, BrokenLinkToAQuietPeerIsNoticedWithinAFifthOfALease) {
   EXPECT_EQ(story.read(hosts[1], 350ms), 1U);
 }
 
+// The routes between the two have been put to sleep.
+TEST(Cuts, SoIsOneToAPeerThatHasLongBeenIdle) {
+  Story story{7};
+  const std::vector<NodeId> hosts = story.bystanders();
+  Process& owner = story.map(hosts[0]);
+  ASSERT_TRUE(story.store(owner, 1));
+  ASSERT_EQ(story.read(hosts[1]), 1U);
+  ASSERT_TRUE(story.store(owner, 2));
+  story.wait(8 * Story::lease);
+  story.fabric().cut(hosts[0], hosts[1]);
+  story.fabric().cut(hosts[1], hosts[0]);
+  EXPECT_EQ(story.read(hosts[1], 350ms), 2U);
+}
+
 TEST(Cuts, FirstRelayBetweenTwoMachinesIsOnAThird) {
   constexpr std::size_t nodes_a_machine = 10;
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {

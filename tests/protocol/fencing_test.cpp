@@ -480,22 +480,27 @@ TEST(Fencing, OwnerWhoseSuccessorSeesItsEndIsNotWaitedFor) {
   }
 }
 
+// They must come before it has hidden the copy by itself, so the cut begins at each part of their period.
 TEST(Fencing, HeartbeatsDoNotReviveTheCopyOfAReaderThatWasEvicted) {
-  Story story{7};
-  const NodeId writer = story.bystanders()[0];
-  const NodeId evicted = story.bystanders()[1];
-  ASSERT_TRUE(story.write(writer, 1));
-  Process& reader = story.map(evicted);
-  ASSERT_EQ(story.load(reader), 1U);
-  story.fabric().isolate({evicted});
-  ASSERT_TRUE(story.write(writer, 2));
-  story.lose([&](NodeId, NodeId to, const Batch& batch) {
-    return to == evicted && (carries<msg::Invalidate>(batch) || carries<msg::Registered>(batch));
-  });
-  story.fabric().heal();
-  EXPECT_NE(story.load(reader), 1U);
-  story.lose_nothing();
-  EXPECT_EQ(story.load(reader), 2U);
+  for (Duration phase{}; phase < Story::lease / 5; phase += 10ms) {
+    Story story{7};
+    const NodeId writer = story.bystanders()[0];
+    const NodeId evicted = story.bystanders()[1];
+    ASSERT_TRUE(story.write(writer, 1));
+    Process& reader = story.map(evicted);
+    ASSERT_EQ(story.load(reader), 1U);
+    story.wait(phase);
+    story.fabric().isolate({evicted});
+    ASSERT_TRUE(story.write(writer, 2));
+    story.lose([&](NodeId, NodeId to, const Batch& batch) {
+      return to == evicted && (carries<msg::Invalidate>(batch) || carries<msg::Registered>(batch) ||
+                               carries<msg::Vacate>(batch));
+    });
+    story.fabric().heal();
+    EXPECT_NE(story.load(reader), 1U);
+    story.lose_nothing();
+    EXPECT_EQ(story.load(reader), 2U);
+  }
 }
 
 }  // namespace

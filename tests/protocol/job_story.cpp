@@ -1,17 +1,25 @@
 #include "job_story.h"
 
 #include "programs/job_record.h"
+#include "record/encoding.h"
 
 namespace fdsm::sim {
 namespace {
 
+// A checkpoint that is under way may change the record first.
 Task edit_record(Process& process, std::function<void(JobRecord&)> edit) {
   JobRecord record;
-  co_await read_record(process, record);
-  const std::uint64_t revision = record.revision;
-  edit(record);
-  record.revision = revision + 1;
-  co_await write_record(process, record);
+  for (bool swapped = false; !swapped;) {
+    co_await read_record(process, record);
+    const std::uint64_t revision = record.revision;
+    edit(record);
+    record.revision = revision + 1;
+    const Call swap = job::swap_in(record, process.machine().cluster().layout());
+    const Answer answer = co_await process.call(swap);
+    if (answer.outcome != Outcome::ok) co_await exit_now(process);
+    swapped = answer.value == revision;
+  }
+  process.machine().input().raise_era(record.era());
 }
 
 }  // namespace

@@ -19,18 +19,23 @@ Duration longest_write_beside(Story& story, Process& rival) {
   return longest;
 }
 
-/// Nothing reaches the lossy host for `deaf_for`.
-void expect_one_failure_from_loss(Duration deaf_for) {
+/// After `hears_for`, nothing reaches the lossy host until it knows of its loss. A later renewal is the known
+/// issue below.
+void expect_one_failure_from_loss(Duration hears_for) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     Story story{7, seed};
     const NodeId lossy = story.view().steward.node;
     Process& process = story.map(lossy);
     ASSERT_TRUE(story.store(process, 1));
     story.fabric().conditions.lossy_hosts[lossy] = 50 + seed % 4 * 10;
-    const Time knows_at = story.now() + deaf_for;
-    story.lose(
-        [&, knows_at](NodeId, NodeId to, const Batch&) { return to == lossy && story.now() < knows_at; });
+    const Time deaf_from = story.now() + hears_for;
+    bool knows = false;
+    story.lose([&](NodeId from, NodeId to, const Batch& batch) {
+      knows = knows || (from == lossy && batch.stands_aside);
+      return to == lossy && story.now() >= deaf_from && !knows;
+    });
     EXPECT_LE(longest_write_beside(story, process) / 1ms, Story::bound / 1ms) << seed;
+    EXPECT_TRUE(knows) << seed;
 
     story.fabric().conditions.lossy_hosts.clear();
     story.wait(2 * Story::lease);
@@ -39,9 +44,11 @@ void expect_one_failure_from_loss(Duration deaf_for) {
   }
 }
 
-TEST(PacketLoss, HostThatLosesMostOfItsPacketsCostsTheOthersOneFailure) { expect_one_failure_from_loss(0ms); }
+TEST(PacketLoss, HostThatLosesMostOfItsPacketsCostsTheOthersOneFailure) {
+  expect_one_failure_from_loss(Story::lease / 5);
+}
 
-TEST(PacketLoss, SoDoesOneThatIsNotRenewedBeforeItKnowsOfItsLoss) { expect_one_failure_from_loss(800ms); }
+TEST(PacketLoss, SoDoesOneThatIsNotRenewedBeforeItKnowsOfItsLoss) { expect_one_failure_from_loss(0ms); }
 
 // Its lease may be renewed once more before it knows of its loss. Seeds are tried until one has that luck.
 TEST(PacketLoss, AlsoIfItHearsNothingAfterALateRenewal) {

@@ -1,5 +1,4 @@
 // Races within a reset that chance seldom arranges.
-#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -269,8 +268,6 @@ TEST(Resets, RankThatHasLeftAShardIsNotMissedThere) {
 TEST(Resets, NodeThatKeepsCausingThemIsBarredForADoublingTime) {
   for (const bool keeper : {false, true}) {
     Story story{7};
-    // A keeper forgets its own failures, and cannot be barred if a fast clock makes it the steward.
-    if (keeper) story.steady();
     const NodeId flapper = keeper ? story.keepers()[0] : story.bystanders()[0];
     const NodeId client = story.bystanders()[1];
     const auto fail_once = [&](Duration limit) {
@@ -293,22 +290,20 @@ TEST(Resets, NodeThatKeepsCausingThemIsBarredForADoublingTime) {
   }
 }
 
-// It takes a clock that is faster than the others', so seeds are tried until one has it.
+// It forgets its own failures. The others must count each, whatever their clocks, so many seeds are tried.
 TEST(Resets, KeeperThatKeepsCausingThemNeverBecomesTheStewardAgain) {
-  bool barred = true;
-  for (std::uint64_t seed = 1; barred && seed <= 1000; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     Story story{7, seed};
     const NodeId flapper = story.keepers()[0];
     const NodeId client = story.bystanders()[1];
-    for (int failure = 1; barred && failure <= 7; ++failure) {
+    for (int failure = 1; failure <= 7; ++failure) {
       ASSERT_TRUE(story.store(story.map(flapper), 1, 30s));
       story.host(flapper).crash();
       story.host(flapper).start();
       ASSERT_TRUE(story.write(client, 2));
-      barred = failure < 4 || story.view().steward.node != flapper;
+      ASSERT_TRUE(failure < 4 || story.view().steward.node != flapper) << "seed " << seed;
     }
   }
-  KNOWN_ISSUE("flapping-keeper-escapes-bar", barred);
 }
 
 // It has forgotten that it let the reader's lease run out, and would be the third to renew it.
