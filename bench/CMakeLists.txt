@@ -12,7 +12,7 @@ add_executable(fdsm-bench main.cpp ${PROJECT_SOURCE_DIR}/src/cli/command.cpp)
 target_link_libraries(fdsm-bench PRIVATE fdsm_bench_workloads CLI11::CLI11)
 install(TARGETS fdsm-bench)
 
-# Only bench/compare needs this.
+# Only bench/compare needs these.
 pkg_check_modules(peer_protocols QUIET IMPORTED_TARGET hiredis libnghttp2)
 if(peer_protocols_FOUND)
   add_executable(fdsm-peer-load peers/load.cpp peers/valkey.cpp peers/etcd.cpp)
@@ -25,3 +25,5 @@ if(MPI_C_FOUND)
     target_link_libraries(fdsm-peer-${peer} PRIVATE MPI::MPI_C)
   endforeach()
 endif()
+add_executable(fdsm-wire wire/wire.cpp)
+target_link_libraries(fdsm-wire PRIVATE fdsm_system fmt::fmt CLI11::CLI11)

@@ -26,8 +26,8 @@ def describe(result: Result) -> str:
         ordered, median = runs.best_first(metric), runs.median(metric)
         values = [run[metric.key] for run in (median, ordered[0], ordered[-1])]
         table.append([runs.label, *map(number, values), *(number(median.get(key)) for key in COLUMNS)])
-        if runs.ours:
-            for key in (*row.at_least, *row.at_most, *row.shown):
+        for key in (*row.at_least, *row.at_most, *row.shown):
+            if runs.ours or key in median:
                 notes.append(f"{runs.label}: {key} " + ", ".join(number(run[key]) for run in ordered))
     if row.reference:
         table.append([f"{row.reference[0]} (not run)", number(row.reference[1])])

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from functools import partial
 
-from . import kills, mpi, ocean, peers
+from . import kills, mpi, ocean, peers, wire
 from .ocean import Ocean
 from .rig import Figures, Rig
 
@@ -88,6 +88,24 @@ def ocean_rows() -> list[Row]:
         row("global", "no checkpoints, global arrays", Ocean(options=("--layout", "global")), serial, 3),
         row("auto", "protected by fdsm_step", Ocean("auto"), {"fdsm, no checkpoints": bare}, 0.99),
     ]
+
+
+def wire_rows() -> list[Row]:
+    def row(hosts: wire.Hosts, sync: str, most_trips: float) -> Row:
+        run = partial(wire.on_fdsm, hosts=hosts, sync=sync)
+        ours: Contenders = {"fdsm": run}
+        if hosts.each > 1:
+            ours = {"a node a rank": partial(run, run_options=("--slots", str(hosts.each)))}
+            ours["a node a host"] = partial(run, run_options=("--slots", "1"))
+        twin: Contenders = {"The twin": partial(wire.on_twin, hosts=hosts)}
+        name = f"wire-{sync}-{hosts.count}x{hosts.each}"
+        title = f"Ocean, --sync {sync}, {hosts.count} distant hosts of {hosts.each}"
+        metric = Metric("trips", "trips a step", False)
+        return Row(name, title, metric, ours, twin, 1 / most_trips, shown=("packets", "mb", "settles"))
+
+    lone, fours = wire.Hosts(9, 1), wire.Hosts(9, 4)
+    waits = [row(lone, "neighbours", 1.05), row(fours, "neighbours", 1.05)]
+    return [*waits, row(lone, "barrier", 1.1), row(fours, "barrier", 1.15)]
 
 
 def empty_job(rig: Rig) -> Figures:
@@ -223,6 +241,7 @@ def all_rows() -> list[Row]:
     memory_use = Metric("node_mb", "MB", False)
     return [
         *ocean_rows(),
+        *wire_rows(),
         *failure_rows(),
         Row(
             "tidewater",
