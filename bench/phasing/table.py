@@ -7,6 +7,7 @@ from statistics import mean, median
 from .records import PHASES, Machine, Span
 
 SHARES = (0.5, 0.9, 1.0)
+TIMES = ("ranks", "nodes", "other", "idle", "stolen", "disk")
 LAST_SHOWN = 3
 
 
@@ -28,8 +29,11 @@ def ranks_in(machines: list[Machine], step: int) -> list[list[Span]]:
 
 
 def finishes(machines: list[Machine], step: int, phase: str) -> dict[str, float]:
-    """A machine has finished when its last rank has. The sums end in a meeting, so all finish those at once."""
-    ends = {m.name: [s.end for rank in ranks_in([m], step) for s in rank if s.phase == phase] for m in machines}
+    """A machine has finished when its last rank has."""
+    ends = {
+        machine.name: [span.end for rank in ranks_in([machine], step) for span in rank if span.phase == phase]
+        for machine in machines
+    }
     return {name: max(times) for name, times in ends.items() if times}
 
 
@@ -54,7 +58,8 @@ def limit(machines: list[Machine], steps: list[int], steady: list[int]) -> str:
     least = work + waits * trip
     first = ", ".join(ms(length(machines, step)) for step in steps if step not in steady)
     return (
-        f"A steady step took {ms(median(lengths))} ms (mean {ms(mean(lengths))}, longest {ms(max(lengths))}), "
+        f"A steady step took {ms(median(lengths))} ms "
+        f"(mean {ms(mean(lengths))}, longest {ms(max(lengths))}), "
         f"{median(lengths) / least:.1f} times the limit of {ms(least)}: {ms(work)} of computing, and {waits} "
         f"trips of {trip * 1000:.2f}. The first steps took {first}."
     )
@@ -79,7 +84,7 @@ def activities(machines: list[Machine], steady: list[int]) -> str:
         for span in (span for rank in ranks_in(machines, step) for span in rank if span.wall > 0):
             inside = max(0.0, min(1.0, 1 - (span.end - until) / span.wall))
             running = "computing" if span.computes else "sending, polling or faulting"
-            stopped = "preempted or faulting as it computes" if span.computes else f"asleep: {span.phase.lower()}"
+            stopped = "held up as it computes" if span.computes else f"asleep: {span.phase.lower()}"
             for what, time in ((running, span.processor), (stopped, span.wall - span.processor)):
                 seconds[what] = seconds.get(what, 0) + inside * time
     shares = [f"{100 * time / sum(seconds.values()):.1f}%" for time in seconds.values()]
@@ -93,13 +98,14 @@ def machines_table(machines: list[Machine], steady: list[int]) -> str:
     for machine in machines:
         rates = machine.rates(begin, end)
         rates["other"] = rates["busy"] - rates["ranks"] - rates["nodes"]
-        own = {f"{key}, ms": rates[key] * step * 1000 for key in ("ranks", "nodes", "other", "idle", "stolen", "disk")}
+        own = {f"{key}, ms": rates[key] * step * 1000 for key in TIMES}
         own["slowest rank computes, ms"] = 1000 * mean(
             max(map(computing, ranks_in([machine], at)), default=0) for at in steady
         )
         for key in sorted(key for key in rates if key.startswith("packets ") and rates[key] > 0):
             name = key.split()[1]
-            own |= {f"packets on {name}": rates[key] * step, f"KB on {name}": rates[f"bytes {name}"] * step / 1e3}
+            own[f"packets on {name}"] = rates[key] * step
+            own[f"KB on {name}"] = rates[f"bytes {name}"] * step / 1e3
         figures[machine.name] = own
     last: Counter[str] = Counter()
     for at in steady:
