@@ -20,10 +20,21 @@ But a GPU's driver, XPMEM, KNEM and some network cards pin by `ioctl`, behind an
 The library rebinds the `PMPI_` names when the block is mapped, which also catches Fortran and profilers. A nonblocking receive is delivered by the wait or test that reports it.
 Requests that are complete from the start share one handle, so those are delivered at once. A receive that is freed while under way has no such moment, and ends the process.
 
-Windows and `MPI_Get` are left. A window must be the block itself, and works today wherever MPI uses `process_vm_writev`. Neighbourhood collectives and MPI 4's calls could join the table.
+| call | rule |
+| --- | --- |
+| A window | Refused. Other ranks reach it at any time, so no copy can stand for it. It did work where MPI uses `process_vm_writev`, but a program cannot tell which transport it will get |
+| `MPI_Get`, and the calls that fetch | Delivered by the fence, unlock or flush that covers their target. One with a request is flushed at once, since a wait and a flush may each complete it |
+| Reads of files, and `MPI_Isendrecv` | Their status need not tell how much has come. So the copy is loaded first, and stored whole |
+| Neighbourhood collectives | The parts of missing neighbours are left out, since their places may lie outside the array |
+| Persistent collectives | The copy is loaded at each start |
+| Partitions | None has arrived until all have. Delivering one by one would need a state for each |
+
+Another seed on MPICH showed that a long broadcast also receives into its root's buffer. The root now sends from a copy.
+
+A wrong guess: every new request was asked for its status at once, to find those that share a handle. On MPICH 5.0 that broke a later `MPI_Test` of a file's request, in three runs of four, so files' requests are not asked.
 
 The test draws counts and datatypes for each call and each kind of wait, and compares the block with ordinary memory. Its own `process_vm_readv` stands for the device, and fails if it is given the block.
-It runs on Open MPI 4.1, and passed by hand on MPICH 5.0. No real XPMEM, KNEM or network card was at hand. The copy was not timed.
+It runs on Open MPI 4.1, and passed by hand on MPICH 5.0 with six seeds. Only that run reaches the large counts, `MPI_Isendrecv` and partitions. No real XPMEM, KNEM or network card was at hand. The copy was not timed.
 
 ## GPUs
 

@@ -34,12 +34,12 @@ These are the 25 rows that the README had at 0e5d7afe, and those found since. A 
 | `hdf5-killed-in-a-write` | Nothing sees a process that has not loaded the library | Nothing |
 | `unseen-input-changes` | [Nothing tells a wrapper's read from a stranger's](../inputs-before-every-attempt.md#what-is-left), or a switch from an output | Files that appear, and jobs under `join`, are compared |
 | `unseen-library-changes` | [An installation in a restart's first moments](../a-restart-runs-the-same-build.md#modules) looks like the job's own compiler | Every other module is compared |
+| `pinned-buffer` | Nothing sees a raw call or a static MPI | A shared MPI's calls [go through a copy or are refused](../closing-pins.md) |
 | `exec-loses-family` | Nothing sees a raw `exec`, and [no mark outlasts a process that clears it](../exec-confirms.md) | Every `exec` through libc confirms |
 
 ## Narrowed, with a design left to try
 
 | row | what is left | to try |
 | --- | --- | --- |
-| `pinned-buffer` | Raw calls, which have no fix. MPI's windows, `MPI_Get`, file reads, neighbourhood collectives and MPI 4 calls | [Copy or refuse](../closing-pins.md) in those too |
 | `emulated-atomics` | A site that turns from private data to the block, until its uses double | An exact check, which cost 35 to 53 ms a use on an 8 MB tile |
 | `unseen-stream-loses-lines` | libc++, and a static libstdc++ | Refuse where the streams cannot be found |

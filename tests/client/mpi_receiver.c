@@ -2,6 +2,9 @@
 // counts and datatypes are drawn from the seed that it is given.
 #include <fdsm.h>
 #include <mpi.h>
+#ifdef OPEN_MPI
+#include <mpi-ext.h>
+#endif
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -10,13 +13,17 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-enum { ranks = 3, cells = 1 << 18, most = cells / 16, forms = 9, calls = 25 };
+enum { ranks = 3, cells = 1 << 18, most = cells / 16, forms = 9, calls = 56 };
 
 static int rank;
 static int* block;
 static int sent[cells];
 static int plain[cells];
+static int exposed[cells];
 static long copies_by_kernel;
+static MPI_Comm topologies[3];
+static MPI_Win window;
+static MPI_File file;
 
 #define CHECK(holds) ((holds) ? (void)0 : fail(#holds))
 static void fail(const char* what) {
@@ -32,6 +39,13 @@ ssize_t process_vm_readv(pid_t process, const struct iovec* own, unsigned long o
   CHECK(block == NULL || (uintptr_t)own->iov_base - (uintptr_t)block >= sizeof plain);
   ++copies_by_kernel;
   return syscall(SYS_process_vm_readv, process, own, own_count, theirs, their_count, flags);
+}
+
+// So does this, for a file.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+ssize_t pread(int descriptor, void* to, size_t bytes, off_t place) {
+  CHECK(block == NULL || (uintptr_t)to - (uintptr_t)block >= sizeof plain);
+  return syscall(SYS_pread64, descriptor, to, bytes, place);
 }
 
 static uint64_t seed;
@@ -63,7 +77,7 @@ static void complete(MPI_Request* request, int form) {
 
 struct trial {
   int call, form, count, length, root;
-  int waits, in_place, has_gaps;
+  int waits, persists, is_wide, in_place, has_gaps, way;
 };
 
 // An element has two cells, and with gaps a third between them.
@@ -118,9 +132,24 @@ static void receive_message(struct trial trial, int* to, MPI_Datatype* type, MPI
   MPI_Wait(&sending, none);
 }
 
-#define EITHER(call, nonblocking, ...)                   \
-  (trial.waits ? MPI_##call(__VA_ARGS__, MPI_COMM_WORLD) \
-               : MPI_##nonblocking(__VA_ARGS__, MPI_COMM_WORLD, request))
+#ifdef OMPI_HAVE_MPI_EXT_PCOLLREQ
+#define PERSISTENT(call, ...) MPIX_##call##_init(__VA_ARGS__)
+#elif MPI_VERSION >= 4
+#define PERSISTENT(call, ...) MPI_##call##_init(__VA_ARGS__)
+#else
+#define PERSISTENT(call, ...) MPI_Abort(MPI_COMM_WORLD, 1)
+#define LACKS_PERSISTENT
+#endif
+#if MPI_VERSION < 4
+#define COUNTED(call, ...) MPI_##call(__VA_ARGS__)
+#else
+#define COUNTED(call, ...) (trial.is_wide ? MPI_##call##_c(__VA_ARGS__) : MPI_##call(__VA_ARGS__))
+#endif
+#define AMONG(group, call, nonblocking, ...)                                     \
+  (trial.persists ? PERSISTENT(call, __VA_ARGS__, group, MPI_INFO_NULL, request) \
+   : trial.waits  ? MPI_##call(__VA_ARGS__, group)                               \
+                  : MPI_##nonblocking(__VA_ARGS__, group, request))
+#define EITHER(...) AMONG(MPI_COMM_WORLD, __VA_ARGS__)
 
 static void reduce(struct trial trial, int* to, MPI_Request* request) {
   static int shares[ranks];
@@ -164,6 +193,143 @@ static void move(struct trial trial, int* to, MPI_Datatype type, MPI_Request* re
   if (trial.call == 24) EITHER(Alltoallw, Ialltoallw, sent, counts, bytes, types, to, counts, bytes, types);
 }
 
+static void hear_neighbours(struct trial trial, int* to, MPI_Datatype type, MPI_Request* request) {
+  static int counts[2];
+  static int places[2];
+  static MPI_Aint bytes[2];
+  static MPI_Datatype types[2];
+  const int count = trial.count;
+  for (int index = 0; index < 2; ++index) {
+    counts[index] = count;
+    places[index] = (2 - index) * (count + 1);
+    bytes[index] = (MPI_Aint)places[index] * 3 * (int)sizeof(int);
+    types[index] = type;
+  }
+  MPI_Comm near = topologies[trial.way % 3];
+  if (trial.call == 25)
+    AMONG(near, Neighbor_allgather, Ineighbor_allgather, sent, count, type, to, count, type);
+  if (trial.call == 26)
+    AMONG(near, Neighbor_allgatherv, Ineighbor_allgatherv, sent, count, type, to, counts, places, type);
+  if (trial.call == 27)
+    AMONG(near, Neighbor_alltoall, Ineighbor_alltoall, sent, count, type, to, count, type);
+  if (trial.call == 28)
+    AMONG(near, Neighbor_alltoallv, Ineighbor_alltoallv, sent, counts, places, type, to, counts, places,
+          type);
+  if (trial.call == 29)
+    AMONG(near, Neighbor_alltoallw, Ineighbor_alltoallw, sent, counts, bytes, types, to, counts, bytes,
+          types);
+}
+
+// The result is read again just after the call that completes it.
+static void fetch(struct trial trial, int* to, MPI_Datatype type, MPI_Request* request) {
+  const int next = (rank + 1) % ranks;
+  const int count = trial.count;
+  const int way = trial.call >= 34 ? 2 + trial.way % 6 : trial.way;
+  MPI_Group all = MPI_GROUP_NULL;
+  MPI_Comm_group(MPI_COMM_WORLD, &all);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (way == 0) MPI_Win_fence(0, window);
+  if (way == 1) MPI_Win_post(all, 0, window), MPI_Win_start(all, 0, window);
+  if (way == 2) MPI_Win_lock(MPI_LOCK_SHARED, next, 0, window);
+  if (way > 2) MPI_Win_lock_all(0, window);
+  if (trial.call == 30) COUNTED(Get, to, count, type, next, 1, count, type, window);
+  if (trial.call == 31)
+    COUNTED(Get_accumulate, sent, count, type, to, count, type, next, 1, count, type, MPI_NO_OP, window);
+  if (trial.call == 32) MPI_Fetch_and_op(sent, to, MPI_INT, next, count, MPI_NO_OP, window);
+  if (trial.call == 33) MPI_Compare_and_swap(sent, &(int){-1}, to, MPI_INT, next, count, window);
+  if (trial.call == 34) COUNTED(Rget, to, count, type, next, 1, count, type, window, request);
+  if (trial.call == 35)
+    COUNTED(Rget_accumulate, sent, count, type, to, count, type, next, 1, count, type, MPI_NO_OP, window,
+            request);
+  if (trial.call >= 34 && trial.waits) MPI_Wait(request, MPI_STATUS_IGNORE), to[cells - 2] = to[0];
+  if (way == 0) MPI_Win_fence(MPI_MODE_NOSUCCEED, window);
+  if (way == 1) MPI_Win_complete(window), MPI_Win_wait(window);
+  if (way == 2) MPI_Win_unlock(next, window);
+  if (way == 3) MPI_Win_unlock_all(window);
+  if (way == 4) MPI_Win_flush(next, window);
+  if (way == 5) MPI_Win_flush_all(window);
+  if (way == 6) MPI_Win_flush_local(next, window);
+  if (way == 7) MPI_Win_flush_local_all(window);
+  to[cells - 1] = to[0];
+  if (way > 3) MPI_Win_unlock_all(window);
+  MPI_Group_free(&all);
+}
+
+// The first form may meet the file's end.
+static void read_file(struct trial trial, int* to, MPI_Datatype type, MPI_Request* request) {
+  const int count = trial.count;
+  const MPI_Offset place =
+      trial.call == 36 && !trial.has_gaps ? (MPI_Offset)sizeof exposed - 4L * trial.length : 4L * rank;
+  const int reads_shared = rank == trial.root;
+  MPI_Status* const none = MPI_STATUS_IGNORE;
+  MPI_File_seek(file, place, MPI_SEEK_SET);
+  MPI_Barrier(MPI_COMM_WORLD);
+  MPI_File_seek_shared(file, 8, MPI_SEEK_SET);
+  if (trial.call == 36) COUNTED(File_read, file, to, count, type, none);
+  if (trial.call == 37) COUNTED(File_read_all, file, to, count, type, none);
+  if (trial.call == 38 && reads_shared) COUNTED(File_read_shared, file, to, count, type, none);
+  if (trial.call == 39) COUNTED(File_read_ordered, file, to, count, type, none);
+  if (trial.call == 40) COUNTED(File_read_at, file, place, to, count, type, none);
+  if (trial.call == 41) COUNTED(File_read_at_all, file, place, to, count, type, none);
+  if (trial.call == 42)
+    COUNTED(File_read_all_begin, file, to, count, type), MPI_File_read_all_end(file, to, none);
+  if (trial.call == 43)
+    COUNTED(File_read_ordered_begin, file, to, count, type), MPI_File_read_ordered_end(file, to, none);
+  if (trial.call == 44)
+    COUNTED(File_read_at_all_begin, file, place, to, count, type), MPI_File_read_at_all_end(file, to, none);
+  if (trial.call == 45) COUNTED(File_iread, file, to, count, type, request);
+  if (trial.call == 46) COUNTED(File_iread_all, file, to, count, type, request);
+  if (trial.call == 47 && reads_shared) COUNTED(File_iread_shared, file, to, count, type, request);
+  if (trial.call == 48) COUNTED(File_iread_at, file, place, to, count, type, request);
+  if (trial.call == 49) COUNTED(File_iread_at_all, file, place, to, count, type, request);
+}
+
+#if MPI_VERSION >= 4
+static void use_new_calls(struct trial trial, int* to, MPI_Datatype type, MPI_Request* request) {
+  MPI_Comm all = MPI_COMM_WORLD;
+  const int next = (rank + 1) % ranks;
+  const int last = (rank + ranks - 1) % ranks;
+  const int count = trial.count;
+  const MPI_Count counts[ranks] = {count, count, count};
+  const MPI_Aint places[ranks] = {2L * count + 1, count, 0};
+  if (trial.call == 50)
+    COUNTED(Isendrecv, sent, trial.length, MPI_INT, next, 0, to, 2 * count, MPI_INT, last, 0, all, request);
+  if (trial.call == 51) COUNTED(Isendrecv_replace, to, count, MPI_INT, next, 0, last, 0, all, request);
+  if (trial.call == 52)
+    MPI_Sendrecv_c(sent, trial.length, MPI_INT, next, 0, to, count, type, last, 0, all, MPI_STATUS_IGNORE);
+  if (trial.call == 53)
+    MPI_Allgatherv_c(trial.in_place ? MPI_IN_PLACE : sent, count, type, to, counts, places, type, all);
+  if (trial.call == 54)
+    MPI_Reduce_scatter_c(trial.in_place ? MPI_IN_PLACE : sent, to, counts, MPI_INT, MPI_SUM, all);
+  if (trial.call != 55) return;
+  MPI_Request sending = MPI_REQUEST_NULL;
+  MPI_Psend_init(sent, 2, count, MPI_INT, next, 0, all, MPI_INFO_NULL, &sending);
+  MPI_Precv_init(to, 2, count, MPI_INT, last, 0, all, MPI_INFO_NULL, request);
+  MPI_Start(request), MPI_Start(&sending), MPI_Pready_range(0, 1, sending);
+  for (int arrived = 0; !arrived;) MPI_Parrived(*request, 0, &arrived);
+  ++to[0];
+  MPI_Wait(&sending, MPI_STATUS_IGNORE), MPI_Request_free(&sending);
+}
+#endif
+
+// A line, whose ends lack a neighbour, and two kinds of ring.
+static void prepare(const char* socket) {
+  const int others[2] = {(rank + 1) % ranks, (rank + 2) % ranks};
+  MPI_Comm all = MPI_COMM_WORLD;
+  MPI_Cart_create(all, 1, (int[]){ranks}, (int[]){0}, 0, topologies);
+  MPI_Graph_create(all, ranks, (int[]){2, 4, 6}, (int[]){1, 2, 0, 2, 0, 1}, 0, topologies + 1);
+  MPI_Dist_graph_create_adjacent(all, 1, others, (int[]){1}, 1, others + 1, (int[]){1}, MPI_INFO_NULL, 0,
+                                 topologies + 2);
+  for (int cell = 0; cell < cells; ++cell) exposed[cell] = 7 * cell + rank;
+  MPI_Win_create(exposed, sizeof exposed, sizeof(int), MPI_INFO_NULL, all, &window);
+  char name[4096];
+  (void)snprintf(name, sizeof name, "%s.cells", socket);
+  CHECK(!MPI_File_open(all, name, MPI_MODE_RDWR | MPI_MODE_CREATE, MPI_INFO_NULL, &file));
+  MPI_File_set_errhandler(file, MPI_ERRORS_ARE_FATAL);
+  if (rank == 0) MPI_File_write_at(file, 0, exposed, cells, MPI_INT, MPI_STATUS_IGNORE);
+  MPI_File_sync(file), MPI_Barrier(all), MPI_File_sync(file);
+}
+
 static void receive(struct trial trial, int* to) {
   for (int cell = 0; cell < cells; ++cell) {
     sent[cell] = cell * ranks + rank;
@@ -174,6 +340,18 @@ static void receive(struct trial trial, int* to) {
   if (trial.call < 9) receive_message(trial, to, &type, &request);
   reduce(trial, to, &request);
   move(trial, to, type, &request);
+  hear_neighbours(trial, to, type, &request);
+  if (trial.call >= 30 && trial.call < 36) fetch(trial, to, type, &request);
+  if (trial.call >= 36 && trial.call < 50) read_file(trial, to, type, &request);
+#if MPI_VERSION >= 4
+  use_new_calls(trial, to, type, &request);
+#endif
+  if (trial.persists && trial.call >= 9 && trial.call < 30) {
+    // It reads the buffer anew each time.
+    MPI_Start(&request), complete(&request, trial.form % 8);
+    for (int cell = 0; cell < cells; ++cell) to[cell] = cell % 1000 + rank;
+    MPI_Startall(1, &request);
+  }
   if (trial.call < 9) MPI_Type_free(&type);
   if (request != MPI_REQUEST_NULL) complete(&request, trial.form);
   // Once a receive is known to be complete, its buffer is the program's.
@@ -234,7 +412,7 @@ static void free_a_receive(void) {
 }
 // NOLINTEND(clang-analyzer-optin.mpi.MPI-Checker)
 
-// Its arguments are a node's socket, and the seed, "frees" or "mixes".
+// Its arguments are a node's socket, and the seed, "frees", "mixes" or "exposes".
 int main(int count, char** words) {
   fdsm_t* dsm = NULL;
   void* base = NULL;
@@ -244,6 +422,8 @@ int main(int count, char** words) {
   block = (int*)base + (ptrdiff_t)rank * cells;
   if (strcmp(words[2], "frees") == 0) free_a_receive();
   if (strcmp(words[2], "mixes") == 0) receive_on_the_stack_too();
+  if (strcmp(words[2], "exposes") == 0) MPI_Win_create(block, 4, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+  prepare(words[1]);
   seed = strtoull(words[2], NULL, 10);
   for (int number = 0; number < calls * forms; ++number) {
     struct trial trial = {.call = number % calls, .form = number / calls};
@@ -251,14 +431,22 @@ int main(int count, char** words) {
     trial.length = draw(2) ? 2 * trial.count : draw(2 * trial.count);
     trial.root = draw(ranks);
     trial.waits = draw(2);
+    trial.persists = draw(3) == 0;
+#ifdef LACKS_PERSISTENT
+    trial.persists = 0;
+#endif
+    // MPICH's MPI_Testall fails on these in any memory.
+    if (MPI_VERSION >= 4 && trial.form == 3 && (trial.persists || trial.call == 55)) trial.form = 2;
+    trial.is_wide = draw(2);
+    trial.way = draw(8);
     trial.in_place = draw(2);
     trial.has_gaps = draw(2);
     receive(trial, plain);
     receive(trial, block);
     // MPI leaves the rest of these buffers undefined.
-    const int defined = trial.call == 12 && rank == 0          ? 0
-                        : trial.call == 13 || trial.call == 14 ? trial.count
-                                                               : cells;
+    const int defined = trial.call == 12 && rank == 0                              ? 0
+                        : trial.call == 13 || trial.call == 14 || trial.call == 54 ? trial.count
+                                                                                   : cells;
     if (memcmp(plain, block, (size_t)defined * sizeof(int)) == 0) continue;
     printf("trial %d, call %d\n", number, trial.call);
     fail("the block has what ordinary memory has");
@@ -267,6 +455,7 @@ int main(int count, char** words) {
   leave_the_roots_part_alone(0);
   leave_the_roots_part_alone(1);
   printf("rank %d agrees, after %ld copies by the kernel\n", rank, copies_by_kernel);
+  MPI_File_close(&file), MPI_Win_free(&window);
   MPI_Finalize();
   return fdsm_detach(dsm);
 }

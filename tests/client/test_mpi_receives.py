@@ -29,6 +29,11 @@ class MpiReceives(UserTest):
         self.assertNotEqual(status, 0)
         self.assertIn("has freed the request", output)
 
+    def test_a_window_in_the_block_is_refused(self):
+        status, output = self.receive("exposes")
+        self.assertNotEqual(status, 0)
+        self.assertIn("an MPI window lies in the block", output)
+
     def test_a_datatype_with_parts_on_the_stack_and_in_the_block(self):
         status, output = self.receive("mixes")
         self.assertTrue(status == 0 or "no room to copy" in output, output)

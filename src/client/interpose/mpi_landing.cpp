@@ -23,14 +23,13 @@ std::uintptr_t as_word(std::int64_t number) { return static_cast<std::uintptr_t>
 
 }  // namespace
 
-std::unique_ptr<MpiLanding> MpiLanding::make(const MpiLibrary& mpi, std::uintptr_t buffer, const Parts& read,
+std::unique_ptr<MpiLanding> MpiLanding::make(const MpiLibrary& mpi, std::uintptr_t buffer, Parts read,
                                              Parts written) {
-  std::erase_if(written, [](const Part& part) { return part.count <= 0; });
   std::int64_t low = INT64_MAX;
   std::int64_t high = INT64_MIN;
-  for (const Parts* parts : {&read, static_cast<const Parts*>(&written)}) {
+  for (Parts* parts : {&read, &written}) {
+    std::erase_if(*parts, [](const Part& part) { return part.count <= 0; });
     for (const Part& part : *parts) {
-      if (part.count <= 0) continue;
       const TypeShape shape{mpi, part.type};
       if (shape.size == 0) continue;
       const std::int64_t last = (part.count - 1) * shape.stride;
@@ -41,9 +40,12 @@ std::unique_ptr<MpiLanding> MpiLanding::make(const MpiLibrary& mpi, std::uintptr
   if (low >= high || !overlaps_block(buffer + as_word(low), as_word(high - low))) return nullptr;
   std::unique_ptr<MpiLanding> landing{
       new MpiLanding(mpi, buffer, buffer + as_word(low), as_word(high - low))};
-  for (const Part& part : read) landing->copy(part, buffer, landing->address_, INT64_MAX);
-  for (Part& part : written) mpi.type_dup({std::exchange(part.type, 0), word(&part.type)});
+  for (Parts* parts : {&read, &written}) {
+    for (Part& part : *parts) mpi.type_dup({std::exchange(part.type, 0), word(&part.type)});
+  }
+  landing->read_ = std::move(read);
   landing->written_ = std::move(written);
+  landing->load();
   return landing;
 }
 
@@ -60,7 +62,13 @@ MpiLanding::MpiLanding(const MpiLibrary& mpi, std::uintptr_t buffer, std::uintpt
 }
 
 MpiLanding::~MpiLanding() {
-  for (Part& part : written_) mpi_.type_free({word(&part.type)});
+  for (Parts* parts : {&read_, &written_}) {
+    for (Part& part : *parts) mpi_.type_free({word(&part.type)});
+  }
+}
+
+void MpiLanding::load() const {
+  for (const Part& part : read_) copy(part, buffer_, address_, INT64_MAX);
 }
 
 void MpiLanding::deliver() const {

@@ -22,13 +22,15 @@ class MpiLanding {
   /// For a call that reads `read`, and stores to `written`. Null if none of that is in the block. It ends the
   /// process if there is no memory. The program may free the datatypes afterwards.
   [[nodiscard]] static std::unique_ptr<MpiLanding> make(const MpiLibrary& mpi, std::uintptr_t buffer,
-                                                        const Parts& read, Parts written);
+                                                        Parts read, Parts written);
   MpiLanding(const MpiLanding&) = delete;
   MpiLanding& operator=(const MpiLanding&) = delete;
   ~MpiLanding();
 
   /// To give MPI in place of the buffer's.
   [[nodiscard]] std::uintptr_t address() const { return address_; }
+  /// Loads what the call reads. make() has done so once.
+  void load() const;
   /// Stores all the parts.
   void deliver() const;
   /// Stores as much as the message with that status has filled.
@@ -42,7 +44,8 @@ class MpiLanding {
   std::uintptr_t buffer_;
   Scratch scratch_;
   std::uintptr_t address_;
-  Parts written_;  ///< With datatypes of its own.
+  Parts read_;  ///< Both have datatypes of their own.
+  Parts written_;
 };
 
 }  // namespace fdsm

@@ -23,7 +23,11 @@ std::optional<MpiLibrary> MpiLibrary::in(const LoadedObject& object) {
       find(mpi.type_free, "PMPI_Type_free") && find(mpi.pack, "PMPI_Pack") &&
       find(mpi.unpack, "PMPI_Unpack") && find(mpi.get_elements, "PMPI_Get_elements_x") &&
       find(mpi.test_cancelled, "PMPI_Test_cancelled") &&
-      find(mpi.request_get_status, "PMPI_Request_get_status") && find(mpi.error_class, "PMPI_Error_class");
+      find(mpi.request_get_status, "PMPI_Request_get_status") && find(mpi.error_class, "PMPI_Error_class") &&
+      find(mpi.topo_test, "PMPI_Topo_test") && find(mpi.cartdim_get, "PMPI_Cartdim_get") &&
+      find(mpi.cart_shift, "PMPI_Cart_shift") && find(mpi.graph_neighbours, "PMPI_Graph_neighbors_count") &&
+      find(mpi.dist_graph_neighbours, "PMPI_Dist_graph_neighbors_count") &&
+      find(mpi.flush_local, "PMPI_Win_flush_local");
   if (!is_mpi) return std::nullopt;
   if (object.function("MPIR_Dup_fn") != nullptr) {
     mpi.interface = &mpich;

@@ -12,7 +12,8 @@ struct MpiInterface {
   std::size_t error_in_status;
   std::uintptr_t no_status;
   std::uintptr_t in_place;
-  int root;  ///< MPI_ROOT
+  int root;       ///< MPI_ROOT
+  int cartesian;  ///< MPI_CART
   int truncated;
   int pending;
 
@@ -28,6 +29,7 @@ inline constexpr MpiInterface open_mpi{.handle_bytes = 8,
                                        .no_status = 0,
                                        .in_place = 1,
                                        .root = -4,
+                                       .cartesian = 1,
                                        .truncated = 15,
                                        .pending = 19};
 /// Also Intel's, Cray's and MVAPICH.
@@ -37,6 +39,7 @@ inline constexpr MpiInterface mpich{.handle_bytes = 4,
                                     .no_status = 1,
                                     .in_place = UINTPTR_MAX,
                                     .root = -3,
+                                    .cartesian = 2,
                                     .truncated = 14,
                                     .pending = 18};
 
@@ -54,6 +57,7 @@ struct MpiLibrary {
   const MpiInterface* interface = nullptr;
   Foreign initialized, finalized, is_thread_main, query_thread, iprobe;
   Foreign comm_rank, comm_size, comm_remote_size, comm_test_inter;
+  Foreign topo_test, cartdim_get, cart_shift, graph_neighbours, dist_graph_neighbours, flush_local;
   Foreign type_size, type_extent, type_true_extent, type_dup, type_free, pack, unpack;
   Foreign get_elements, test_cancelled, request_get_status, error_class;
   /// Null but in Open MPI, whose handles are pointers.

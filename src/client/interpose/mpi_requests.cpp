@@ -1,7 +1,9 @@
 #include "client/interpose/mpi_requests.h"
 
+#include <list>
 #include <map>
 #include <mutex>
+#include <utility>
 
 namespace fdsm::mpi_requests {
 namespace {
@@ -11,9 +13,10 @@ struct Receive {
   std::unique_ptr<MpiLanding> landing;
   bool delivered = false;  ///< The program may then store to the buffer, before it waits for the request.
 
+  [[nodiscard]] bool persists() const { return kind == Kind::persistent || kind == Kind::persistent_whole; }
   void deliver(std::uintptr_t status) {
     if (std::exchange(delivered, true)) return;
-    kind == Kind::collective ? landing->deliver() : landing->deliver(status);
+    kind >= Kind::whole ? landing->deliver() : landing->deliver(status);
   }
 };
 
@@ -48,6 +51,22 @@ Receives& receives() {
   return *all;
 }
 
+struct Fetch {
+  std::uintptr_t handle;
+  int target;
+  std::unique_ptr<MpiLanding> landing;
+  std::uint64_t number;
+};
+struct Fetches {
+  std::mutex mutex;
+  std::list<Fetch> all;
+  std::atomic<std::uint64_t> made = 0;
+};
+Fetches& fetches() {
+  static auto* const all = new Fetches;
+  return *all;
+}
+
 /// Delivers it if it is complete, and leaves the request as it is.
 bool poll(const MpiLibrary& mpi, std::uintptr_t handle, Receive& receive) {
   int flag = 0;
@@ -77,9 +96,11 @@ std::optional<std::size_t> status_for(const Completion& form, const CallWords& w
 
 void follow(const MpiLibrary& mpi, std::uintptr_t place, Kind kind, std::unique_ptr<MpiLanding> landing) {
   const std::uintptr_t handle = mpi.interface->handle(place);
-  Receive receive{kind, std::move(landing)};
-  // Requests that are complete from the start may all have one handle.
-  if (kind == Kind::persistent || !poll(mpi, handle, receive)) receives().put(handle, std::move(receive));
+  Receive receive{kind, std::move(landing), kind == Kind::persistent_whole};
+  // Requests that are complete from the start may all have one handle. A file's do not, and asking for the
+  // status of one makes MPICH free it twice.
+  if (receive.persists() || kind == Kind::file || !poll(mpi, handle, receive))
+    receives().put(handle, std::move(receive));
 }
 
 int complete(const MpiLibrary& mpi, const Completion& form, Foreign original, CallWords words) {
@@ -102,13 +123,12 @@ int complete(const MpiLibrary& mpi, const Completion& form, Foreign original, Ca
   for (auto& [request, entry] : followed) {
     Receive& receive = entry.mapped();
     const bool freed = interface.handle(handles, request) != entry.key();
-    const auto filled =
-        freed || receive.kind == Kind::persistent ? status_for(form, words, count, request) : std::nullopt;
+    const auto filled = freed || receive.persists() ? status_for(form, words, count, request) : std::nullopt;
     if (filled) {
       const int* const status = at<int>(words[form.statuses]) + *filled * interface.status_ints;
       if (!has_own_errors || status[interface.error_in_status] != interface.pending) {
         receive.deliver(word(status));
-        receive.delivered = false;
+        receive.delivered = receive.kind != Kind::persistent;
       }
     }
     if (!freed) receives().put(entry.key(), std::move(receive));
@@ -128,6 +148,51 @@ int get_status(const MpiLibrary& mpi, Foreign original, CallWords words) {
     mpi.get_elements({words[2], mpi.byte_type(), word(&bytes)});
   if (*at<int>(words[1]) != 0 && bytes != 0) entry.mapped().deliver(words[2]);
   receives().put(entry.key(), std::move(entry.mapped()));
+  return code;
+}
+
+int start(const MpiLibrary& mpi, std::size_t handles, Foreign original, CallWords words) {
+  const int count = !receives().any() || words[handles] == 0 ? 0
+                    : handles == 0                           ? 1
+                                                             : static_cast<int>(words[0]);
+  for (std::size_t request = 0; std::cmp_less(request, count); ++request) {
+    auto entry = receives().take(mpi.interface->handle(words[handles], request));
+    if (!entry) continue;
+    entry.mapped().landing->load();
+    entry.mapped().delivered = false;
+    receives().put(entry.key(), std::move(entry.mapped()));
+  }
+  return original(words);
+}
+
+int test_partition(const MpiLibrary& mpi, Foreign original, CallWords words) {
+  // Threads may ask about one request together, and none may miss it while another has taken it out.
+  static constinit std::mutex in_turn;
+  const std::lock_guard lock{in_turn};
+  auto entry = receives().take(mpi.interface->handle(word(words.data())));
+  if (!entry) return original(words);
+  *at<int>(words[2]) = poll(mpi, entry.key(), entry.mapped()) ? 1 : 0;
+  receives().put(entry.key(), std::move(entry.mapped()));
+  return 0;
+}
+
+void await_sync(std::uintptr_t handle, int target, std::unique_ptr<MpiLanding> landing) {
+  const std::lock_guard lock{fetches().mutex};
+  fetches().all.push_back({handle, target, std::move(landing), ++fetches().made});
+}
+
+int sync(std::uintptr_t handle, std::optional<int> target, Foreign original, const CallWords& words) {
+  // The call does not complete what other threads begin meanwhile.
+  const std::uint64_t last = fetches().made;
+  const int code = original(words);
+  if (last == 0 || code != 0) return code;
+  const std::lock_guard lock{fetches().mutex};
+  fetches().all.remove_if([&](const Fetch& fetch) {
+    const bool is_complete =
+        fetch.handle == handle && fetch.target == target.value_or(fetch.target) && fetch.number <= last;
+    if (is_complete) fetch.landing->deliver();
+    return is_complete;
+  });
   return code;
 }
 

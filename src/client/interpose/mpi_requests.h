@@ -6,7 +6,8 @@
 
 namespace fdsm::mpi_requests {
 
-enum class Kind : std::uint8_t { message, persistent, collective };
+/// The first two deliver as much as their status reports, and the others all their parts.
+enum class Kind : std::uint8_t { message, persistent, whole, persistent_whole, file };
 
 /// `place` holds the handle of a request that has just been made.
 void follow(const MpiLibrary& mpi, std::uintptr_t place, Kind kind, std::unique_ptr<MpiLanding> landing);
@@ -23,7 +24,16 @@ struct Completion {
 /// These make the call, and return its code.
 int complete(const MpiLibrary& mpi, const Completion& form, Foreign original, CallWords words);
 int get_status(const MpiLibrary& mpi, Foreign original, CallWords words);
+/// `handles` is the argument that has them. A count comes before it, unless it is first.
+int start(const MpiLibrary& mpi, std::size_t handles, Foreign original, CallWords words);
+/// No partition has arrived until all have, which MPI allows.
+int test_partition(const MpiLibrary& mpi, Foreign original, CallWords words);
 /// Ends the process if the receive is under way, since no call would deliver it.
 int release(const MpiLibrary& mpi, Foreign original, CallWords words);
+
+/// For a receive with no request: from `target` through a window, or from a file.
+void await_sync(std::uintptr_t handle, int target, std::unique_ptr<MpiLanding> landing);
+/// Makes a call that completes those of `target`, or else all.
+int sync(std::uintptr_t handle, std::optional<int> target, Foreign original, const CallWords& words);
 
 }  // namespace fdsm::mpi_requests

@@ -11,9 +11,9 @@
 
 namespace fdsm {
 
-/// The arguments of a function that takes at most twelve integers or pointers. Of an int, only the lower half
-/// counts.
-using CallWords = std::array<std::uintptr_t, 12>;
+/// The arguments of a function that takes at most thirteen integers or pointers. Of an int, only the lower
+/// half counts.
+using CallWords = std::array<std::uintptr_t, 13>;
 
 /// Such a function, which returns an int.
 class Foreign {
@@ -69,7 +69,7 @@ class StandIns {
 
   static void* code_of(std::size_t wanted) {
     using Word = std::uintptr_t;
-    using Call = int(Word, Word, Word, Word, Word, Word, Word, Word, Word, Word, Word, Word);
+    using Call = int(Word, Word, Word, Word, Word, Word, Word, Word, Word, Word, Word, Word, Word);
     static constexpr auto all = []<std::size_t... entry>(std::index_sequence<entry...>) {
       return std::array<Call*, entries>{stand_in<entry>...};
     }(std::make_index_sequence<entries>{});
