@@ -93,7 +93,8 @@ bool in_cluster_group(const CLI::Option* option) { return option->get_group() ==
     if (option->count() == 0 || in_cluster_group(option)) continue;
     run.push_back(option->get_name() + "=" + option->results().back());
   }
-  ::unsetenv("FDSM_DIR");  // The workload would overwrite that cluster's block.
+  ::unsetenv("FDSM_DIR");                 // The workload would overwrite that cluster's block.
+  ::setenv("FDSM_NODES", "separate", 0);  // Each node stands for a host.
   become(run);
 }
 

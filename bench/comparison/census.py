@@ -45,7 +45,8 @@ def run(options: argparse.Namespace, build: Path, nodes: int, folder: Path) -> F
     (folder / "key").touch(0o600)
     (folder / "key").write_text(secrets.token_hex(32) + "\n")
     # Nodes share the cores, so they do not poll, and their lease is long. Older builds lend only on request.
-    environment = os.environ | {"FDSM_SPIN": "0", "LD_LIBRARY_PATH": str(build.resolve() / "lib")}
+    environment = os.environ | {"FDSM_SPIN": "0", "FDSM_NODES": "separate",
+                                "LD_LIBRARY_PATH": str(build.resolve() / "lib")}
     launcher = [build / "bin/fdsm", "run", "-n", nodes, "--size", f"{nodes * options.rank_mb + 32}M"]
     launcher += ["--dir", folder / "cluster", "--hosts", folder / "hosts", "--key", folder / "key"]
     launcher += ["--port", options.port, "--lending", "--durability", "memory", "--lease", "20s"]

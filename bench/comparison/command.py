@@ -96,6 +96,7 @@ def run_row(rig: Rig, row: Row, repeats: int, only: str | None, beside: list[Pat
 
 
 def main() -> int:
+    os.environ.setdefault("FDSM_NODES", "separate")  # Each node stands for a host.
     parser = make_parser()
     options = parser.parse_args()
     rows = choose_rows(parser, options.rows)

@@ -13,6 +13,7 @@ if ! [[ $ranks =~ ^[1-9][0-9]*$ && $steps =~ ^[1-9][0-9]*$ ]] || ((steps < 10));
   echo "demo: RANKS must be a number from 1 up, and STEPS one from 10 up" >&2
   exit 2
 fi
+export FDSM_NODES=separate # Each node stands for a host.
 victim=$((ranks / 2))
 work=$(mktemp -d -p "${TMPDIR:-/var/tmp}") # /tmp is often memory, where a cluster is refused.
 job=

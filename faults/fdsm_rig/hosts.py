@@ -23,7 +23,7 @@ class Hosts:
         self, fdsm: Path, folder: Path, network: Network, nodes: int, settings: Sequence[Word]
     ) -> None:
         self.fdsm, self.folder, self.dir, self.network = fdsm, folder, folder / "cluster", network
-        self.environment: dict[str, str] = {}  # For all that is started from now on.
+        self.environment = {"FDSM_NODES": "separate"}  # For all that is started from now on.
         self._settings = settings
         (folder / "hosts").write_text("".join(network.address(node) + "\n" for node in range(nodes)))
         (folder / "key").touch(0o600)

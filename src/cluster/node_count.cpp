@@ -1,8 +1,13 @@
 #include "cluster/node_count.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <ranges>
+
+#include "system/environment.h"
+#include "system/text.h"
 
 namespace fdsm::launch {
 namespace {
@@ -45,6 +50,13 @@ HostList thinned(HostList hosts, const NodeNeeds& needs) {
   for (ListedHost& host : hosts)
     host.slots = std::max(1U, static_cast<unsigned>(host.slots * most_default_nodes / slots));
   return hosts;
+}
+
+Result<bool> ranks_share_nodes(const ClusterConfig&) {
+  const std::string_view choice = environment_variable("FDSM_NODES");
+  if (choice.empty()) return false;
+  if (choice == "shared" || choice == "separate") return choice == "shared";
+  return fail(fmt::format("FDSM_NODES is \"{}\"; choose shared or separate", printable(choice)));
 }
 
 }  // namespace fdsm::launch

@@ -22,4 +22,7 @@ struct NodeNeeds {
 /// many as it has there.
 [[nodiscard]] HostList thinned(HostList hosts, const NodeNeeds& needs);
 
+/// Whether a host's ranks share one node for each socket, as $FDSM_NODES says. Otherwise they fill its nodes.
+[[nodiscard]] Result<bool> ranks_share_nodes(const ClusterConfig& config);
+
 }  // namespace fdsm::launch

@@ -301,6 +301,11 @@ job::BeginRun run_start(const JobRecord& record, const Order& order, const Clust
   job::NodeSet usable;
   for (std::size_t node = 0; node < config.hosts.size(); ++node)
     usable[node] = takes_ranks(config.hosts[node]);
+  const job::HostRuns host_runs = host_runs_in(config);
+  std::size_t described = 0;
+  for (const auto& [hosts, slots] : host_runs) described += std::size_t{hosts} * slots;
+  // A record that only guesses at where machines end would gather the ranks of several on one.
+  const bool knows_machines = described == config.hosts.size();
   return {.last_run = record.run,
           .gathers_again = record.active(),
           .cluster = config.id,
@@ -309,7 +314,8 @@ job::BeginRun run_start(const JobRecord& record, const Order& order, const Clust
           .terms = terms_of(order),
           .ranks = order.ranks,
           .homes = static_cast<std::uint32_t>(config.hosts.size()),
-          .host_runs = host_runs_in(config),
+          .host_runs = host_runs,
+          .sockets = knows_machines ? order.sockets : std::uint16_t{},
           .launchers = job::set_of(working_hosts(config)),
           .usable = usable,
           .fresh = erases(record, order),

@@ -31,6 +31,8 @@ struct Order {
   std::string step;                ///< What srun or mpirun calls this start of the job. Empty if unknown.
   std::vector<int> inherited;      ///< See inherited_inputs(). Hosts may differ in these.
   std::uint32_t ranks = 0;
+  /// As in JobRecord. Hosts may differ in this, and the one that begins the run decides.
+  std::uint16_t sockets = 0;
   bool continues = false;   ///< The same job may go on from its checkpoint.
   bool uses_block = false;  ///< --continue was given, and not only implied.
   bool unasked = false;     ///< It was `fdsm batch` that gave it, and not the user.

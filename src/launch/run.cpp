@@ -1,5 +1,6 @@
 #include "launch/run.h"
 
+#include "cluster/node_count.h"
 #include "cluster/replacement.h"
 #include "job/presence.h"
 #include "launch/going_on.h"
@@ -65,6 +66,8 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
                    const Whereabouts& whereabouts, RankInputs& inputs, Time began, bool& holds_only_copy) {
   FDSM_TRY(check_site(site));
   FDSM_TRY(check_address_space(site.config, program.ranks));
+  const Result<bool> shares = ranks_share_nodes(site.config);
+  FDSM_TRY(shares);
   const auto claim = claim_host(site);
   FDSM_TRY(claim);
   const auto guardian = Guardian::start([&] { close_job_if_abandoned(site); });
@@ -84,6 +87,7 @@ Result<int> run_at(const Site& site, const Program& program, const RunOptions& o
   Order order = options.order;
   order.blank = alone && site.just_formatted;
   order.block_bytes = site.config.size;
+  if (*shares) order.sockets = static_cast<std::uint16_t>((*supervisor)->topology().sockets().size());
   whereabouts.tell(site, order);
   if (has_copy(order)) order.missing_work.clear();
   if ((options.site.slurm || (options.site.many_hosts() && order.continues)) && site.just_formatted &&

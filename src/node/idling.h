@@ -13,9 +13,11 @@ class Idling {
  public:
   explicit Idling(Duration window) : spin_(window), longest_poll_(10 * window) {}
 
-  /// A few times a second, with Engine::distance.
-  void tend(Duration distance) {
-    bound_ = allowed_cores() < cores_at_start_;
+  /// A few times a second, with Engine::distance, and how many ranks are attached.
+  void tend(Duration distance, int ranks) {
+    // With more cores, it has only been kept on their socket.
+    const int cores = allowed_cores();
+    bound_ = cores < cores_at_start_ && cores <= 2 * std::max(ranks, 1);
     far_ = distance > far;
   }
   [[nodiscard]] bool bound() const { return bound_; }

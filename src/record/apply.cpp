@@ -223,6 +223,7 @@ Verdict on(JobRecord& record, const BeginRun& event) {
   record.ranks = event.ranks;
   record.homes = event.homes;
   record.host_runs = event.host_runs;
+  record.sockets = event.sockets;
   record.launchers = event.launchers;
   record.usable = event.usable;
   record.fresh = event.fresh;

@@ -41,7 +41,7 @@ void for_each_field(Record& r, Visit&& visit) {
   all(r.stop, r.lineage, r.origin, r.filling, r.branches, r.at_start, r.move, r.copy_seen, r.steps_before);
   all(r.run_id, r.job_id, r.stopper, r.blame, r.fewest_hosts, r.resumed);
   all(r.stake.kind, r.stake.command_digest, r.stake.guarded);
-  all(r.build.processor, r.build_noted_in);
+  all(r.build.processor, r.build_noted_in, r.sockets);
 }
 
 /// A bit a node, without the zero bytes at the end.

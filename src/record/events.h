@@ -23,6 +23,7 @@ struct BeginRun {
   std::uint32_t ranks = 0;
   std::uint32_t homes = 0;
   HostRuns host_runs{};
+  std::uint16_t sockets = 0;
   NodeSet launchers;
   NodeSet usable;
   bool fresh = false;

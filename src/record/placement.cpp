@@ -1,53 +1,106 @@
 #include "record/placement.h"
 
 #include <numeric>
+#include <optional>
+#include <ranges>
 #include <set>
 
 namespace fdsm::job {
 namespace {
 
-/// The usable nodes, in the order in which they should take another rank.
-class Vacancies {
+/// Which nodes share a machine. Each is named by its first node.
+class Machines {
  public:
-  Vacancies(const HostRuns& host_runs, const NodeSet& usable, std::vector<std::uint32_t> load)
-      : usable_(usable), load_(std::move(load)) {
-    std::iota(machine_.begin(), machine_.end(), 0);
+  explicit Machines(const HostRuns& host_runs) {
+    std::iota(first_.begin(), first_.end(), 0);
     std::size_t node = 0;
     for (const HostRun& run : host_runs) {
       for (std::size_t i = 0; i < std::size_t{run.hosts} * run.slots && node < most_nodes; ++i, ++node)
-        machine_[node] = node - i % run.slots;
+        first_[node] = node - i % run.slots;
     }
+  }
+
+  [[nodiscard]] std::size_t of(std::size_t node) const { return node < most_nodes ? first_[node] : node; }
+  [[nodiscard]] auto nodes_beside(std::size_t node) const {
+    std::size_t end = node + 1;
+    while (of(end) == of(node)) ++end;
+    return std::views::iota(of(node), end);
+  }
+
+ private:
+  std::vector<std::size_t> first_ = std::vector<std::size_t>(most_nodes);
+};
+
+/// Neighbouring ranks share a node, because they tend to share pages.
+std::vector<NodeId> homes_of(const JobRecord& record, const Machines& machines) {
+  const std::uint64_t ranks = record.ranks;
+  std::vector<NodeId> homes(ranks);
+  for (std::uint64_t rank = 0; rank < ranks; ++rank)
+    homes[rank] = static_cast<NodeId>(ranks <= record.homes ? rank : rank * record.homes / ranks);
+  for (std::size_t first = 0, end = 0; record.sockets != 0 && first < ranks; first = end) {
+    const std::size_t machine = machines.of(raw(homes[first]));
+    while (end < ranks && machines.of(raw(homes[end])) == machine) ++end;
+    const std::size_t teams =
+        std::min<std::size_t>({record.sockets, machines.nodes_beside(machine).size(), end - first});
+    for (std::size_t rank = first; rank < end; ++rank)
+      homes[rank] = static_cast<NodeId>(machine + (rank - first) * teams / (end - first));
+  }
+  return homes;
+}
+
+/// Each machine's first usable nodes, one for each socket.
+NodeSet one_a_socket(const JobRecord& record, const Machines& machines, NodeSet usable) {
+  std::vector<std::uint16_t> taken(most_nodes);
+  for (const NodeId node : members(usable))
+    usable[raw(node)] = taken[machines.of(raw(node))]++ < record.sockets;
+  return usable;
+}
+
+/// The usable nodes, in the order in which they should take more ranks.
+class Vacancies {
+ public:
+  Vacancies(const Machines& machines, const NodeSet& usable, std::vector<std::uint32_t> load)
+      : machines_(machines), usable_(usable), load_(std::move(load)) {
     for (const NodeId usable_node : members(usable)) queue_.insert(entry(raw(usable_node)));
   }
 
-  NodeId take_near(std::size_t home) {
+  [[nodiscard]] std::optional<std::size_t> best_beside(std::size_t home) const {
+    std::optional<std::size_t> best;
+    for (const std::size_t node : machines_.nodes_beside(home)) {
+      if (node < most_nodes && usable_[node] && (!best || load_[node] < load_[*best])) best = node;
+    }
+    return best;
+  }
+
+  [[nodiscard]] std::size_t best_near(std::size_t home) const {
     const Cost least = queue_.begin()->first;
     auto best = queue_.lower_bound({least, home});
     const bool none_above = best == queue_.end() || best->first != least;
     if (best != queue_.begin() && (none_above || home - std::prev(best)->second <= best->second - home))
       --best;
-    const std::size_t node = best->second;
+    return best->second;
+  }
 
-    const std::size_t first = machine_[node];
-    std::size_t end = node;
-    while (end < most_nodes && machine_[end] == first) ++end;
-    for (std::size_t beside = first; beside < end; ++beside) queue_.erase(entry(beside));
-    if (load_[node]++ != 0) ++extra_[first];
-    for (std::size_t beside = first; beside < end; ++beside) {
+  void take(std::size_t node, std::span<NodeId> ranks) {
+    const auto count = static_cast<std::uint32_t>(ranks.size());
+    for (const std::size_t beside : machines_.nodes_beside(node)) queue_.erase(entry(beside));
+    if (load_[node] != 0) extra_[machines_.of(node)] += count;
+    load_[node] += count;
+    for (const std::size_t beside : machines_.nodes_beside(node)) {
       if (usable_[beside]) queue_.insert(entry(beside));
     }
-    return static_cast<NodeId>(node);
+    std::ranges::fill(ranks, static_cast<NodeId>(node));
   }
 
  private:
   using Cost = std::pair<std::uint32_t, std::uint32_t>;
   [[nodiscard]] std::pair<Cost, std::size_t> entry(std::size_t node) const {
-    return {{load_[node], extra_[machine_[node]]}, node};
+    return {{load_[node], extra_[machines_.of(node)]}, node};
   }
 
-  const NodeSet& usable_;
+  const Machines& machines_;
+  NodeSet usable_;
   std::vector<std::uint32_t> load_;
-  std::vector<std::size_t> machine_ = std::vector<std::size_t>(most_nodes);  ///< Named by its first node.
   std::vector<std::uint32_t> extra_ = std::vector<std::uint32_t>(most_nodes);
   std::set<std::pair<Cost, std::size_t>> queue_;
 };
@@ -56,22 +109,29 @@ class Vacancies {
 
 std::vector<NodeId> place_ranks(const JobRecord& record, const NodeSet& usable) {
   if (usable.none()) return {};
-  const std::uint64_t ranks = record.ranks;
-  std::vector<NodeId> nodes(ranks);
+  const Machines machines{record.host_runs};
+  const bool shared = record.sockets != 0;
+  std::vector<NodeId> nodes = homes_of(record, machines);
   std::vector<std::uint32_t> load(most_nodes);
-  std::vector<NodeId*> displaced;
-  for (std::uint64_t rank = 0; rank < ranks; ++rank) {
-    const std::uint64_t home = raw(home_of(rank, ranks, record.homes));
-    nodes[rank] = static_cast<NodeId>(home);
-    if (home < most_nodes && usable[home]) {
-      ++load[home];
+  std::vector<std::span<NodeId>> displaced;  // Those of one span move together.
+  for (NodeId& home : nodes) {
+    if (raw(home) < most_nodes && usable[raw(home)]) {
+      ++load[raw(home)];
+    } else if (shared && !displaced.empty() && displaced.back().front() == home) {
+      displaced.back() = {displaced.back().data(), &home + 1};
     } else {
-      displaced.push_back(&nodes[rank]);
+      displaced.emplace_back(&home, 1);
     }
   }
   if (displaced.empty()) return nodes;
-  Vacancies vacancies{record.host_runs, usable, std::move(load)};
-  for (NodeId* node : displaced) *node = vacancies.take_near(raw(*node));
+  Vacancies vacancies{machines, shared ? one_a_socket(record, machines, usable) : usable, std::move(load)};
+  // Those that can stay on their machine choose first, or others would take it for a spare.
+  std::erase_if(displaced, [&](std::span<NodeId> team) {
+    const auto beside = shared ? vacancies.best_beside(raw(team.front())) : std::nullopt;
+    if (beside) vacancies.take(*beside, team);
+    return beside.has_value();
+  });
+  for (const std::span<NodeId> team : displaced) vacancies.take(vacancies.best_near(raw(team.front())), team);
   return nodes;
 }
 

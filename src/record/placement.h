@@ -5,15 +5,13 @@
 
 namespace fdsm::job {
 
-/// Neighbouring ranks share a node, because they tend to share pages.
-[[nodiscard]] inline NodeId home_of(std::uint64_t rank, std::uint64_t ranks, std::uint64_t homes) {
-  return static_cast<NodeId>(ranks <= homes ? rank : rank * homes / ranks);
-}
-
 /// Each rank has a home among the record's first `homes` nodes. If that is not usable, it goes to the usable
 /// node with the fewest ranks, so spares are taken first. Among those it goes to the machine with the fewest
 /// extra ranks, since the slowest machine sets the pace, and then as near to its home as it can. Empty if no
 /// node is usable.
+///
+/// With JobRecord::sockets, the ranks of each machine have their homes on so many of its nodes. The ranks of
+/// one home move together, and stay on their machine if it has a usable node.
 [[nodiscard]] std::vector<NodeId> place_ranks(const JobRecord& record, const NodeSet& usable);
 
 /// For the record's current attempt.

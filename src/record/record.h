@@ -188,6 +188,8 @@ struct JobRecord {
   std::uint32_t ranks = 0;
   std::uint32_t homes = 0;  ///< How many nodes the cluster had when it began.
   HostRuns host_runs{};     ///< Which of those share a machine. See placement.h.
+  /// Of each machine's nodes only so many take ranks, which share them. Zero if all do.
+  std::uint16_t sockets = 0;
   std::uint32_t attempts = 0;
   std::uint32_t stalls = 0;        ///< Restarts since the last checkpoint.
   std::uint16_t fewest_hosts = 0;  ///< At any of those.

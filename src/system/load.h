@@ -1,24 +1,19 @@
-// How busy the machine is, for those who would rather spin than sleep.
+// How busy this process's cores are, for those who would rather spin than sleep.
 #pragma once
-
-#include <sched.h>
 
 #include <atomic>
 #include <charconv>
 #include <optional>
 #include <sstream>
 
+#include "system/core_use.h"
 #include "system/files.h"
 
 namespace fdsm {
 
-/// The processors that this thread may run on.
-[[nodiscard]] inline int allowed_cores() {
-  cpu_set_t allowed;
-  return ::sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
-}
+[[nodiscard]] inline int allowed_cores() { return std::max(static_cast<int>(own_cores().count()), 1); }
 
-/// The same, within its cgroup's quota.
+/// Those, within the cgroup's quota.
 [[nodiscard]] inline double usable_cores() {
   const double cores = allowed_cores();
   std::istringstream limit{read_file("/sys/fs/cgroup/cpu.max").value_or("")};
@@ -58,10 +53,12 @@ namespace fdsm {
   return count;
 }
 
-/// Threads that want a processor, for each one that there is, as of a moment ago.
+/// Threads that want one of the processors that this process had at first, for each of those, as of a moment
+/// ago.
 [[nodiscard]] inline double crowding(std::chrono::nanoseconds now) {
   using namespace std::chrono_literals;
   static const double cores = usable_cores();
+  static CoreUse use{own_cores()};
   static std::atomic<std::chrono::nanoseconds> stale_at{};
   static std::atomic<double> runnable{0};
   auto due = stale_at.load(std::memory_order_relaxed);
@@ -69,7 +66,7 @@ namespace fdsm {
   const auto pause = runnable > 2 * cores ? 50ms : runnable > cores ? 20ms : 2ms;
   if (now >= due && stale_at.compare_exchange_strong(due, now + pause)) {
     const Fd file{::open("/proc/loadavg", O_RDONLY | O_CLOEXEC)};
-    const double sample = runnable_threads(file.get()).value_or(cores + 1);
+    const double sample = use.own_part(runnable_threads(file.get()).value_or(cores + 1), now);
     // Quick to stop and slow to resume: threads that all resumed at once would crowd the cores again.
     // What it saw long ago says nothing.
     runnable = now - due > 20ms ? sample : std::max(sample, (3 * runnable + sample) / 4);

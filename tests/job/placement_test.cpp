@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <numeric>
+#include <random>
 #include <set>
 
 namespace fdsm::job {
@@ -81,6 +83,74 @@ TEST(Placement, ANodeAddedDuringTheRunIsASpare) {
 TEST(Placement, TheLargestJobFits) {
   EXPECT_EQ(crowding(place_ranks({.ranks = most_ranks, .homes = most_nodes}, ~NodeSet{})), 8U);
   EXPECT_TRUE(place_ranks({.ranks = 3, .homes = 5}, {}).empty());
+}
+
+std::vector<int> shared(const std::vector<std::size_t>& slots, std::uint32_t ranks, std::uint16_t sockets,
+                        const NodeSet& lost = {}) {
+  const auto homes = static_cast<std::uint32_t>(std::reduce(slots.begin(), slots.end()));
+  const JobRecord record{
+      .ranks = ranks, .homes = homes, .host_runs = host_runs_of(slots), .sockets = sockets};
+  std::vector<int> nodes;
+  for (const NodeId node : place_ranks(record, ~(~NodeSet{} << homes) & ~lost)) nodes.push_back(raw(node));
+  return nodes;
+}
+
+TEST(SharedPlacement, AHostsRanksShareANodeForEachSocket) {
+  EXPECT_EQ(shared({5}, 3, 1), (std::vector{0, 0, 0}));
+  EXPECT_EQ(shared({4, 4, 4}, 7, 2), (std::vector{0, 0, 1, 1, 4, 4, 5}));
+}
+
+TEST(SharedPlacement, ALostNodesRanksStayTogetherOnTheirHost) {
+  EXPECT_EQ(shared({4, 4, 4}, 8, 2, 0b1), (std::vector{2, 2, 1, 1, 4, 4, 5, 5}));
+  EXPECT_EQ(shared({4, 4, 4}, 8, 2, 0b1101), (std::vector{1, 1, 1, 1, 4, 4, 5, 5}));
+}
+
+TEST(SharedPlacement, ALostHostsRanksGoToASpareOrElseToANeighbour) {
+  EXPECT_EQ(shared({2, 2, 2, 2}, 6, 1, 0b1100), (std::vector{0, 0, 6, 6, 4, 4}));
+  EXPECT_EQ(shared({2, 2, 2, 2}, 8, 1, 0b11000000), (std::vector{0, 0, 2, 2, 4, 4, 4, 4}));
+}
+
+TEST(SharedPlacement, AnyLossKeepsTeamsWholeAndMovesNoOtherRank) {
+  for (unsigned seed = 0; seed < 500; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random{seed};
+    const auto draw = [&](std::size_t most) { return 1 + random() % most; };
+    std::vector<std::size_t> slots(draw(12));
+    std::vector<std::size_t> machine_of;
+    NodeSet lost;
+    for (std::size_t machine = 0; machine < slots.size(); ++machine) {
+      slots[machine] = draw(6);
+      const bool whole = draw(4) == 1;
+      for (std::size_t slot = 0; slot < slots[machine]; ++slot) {
+        lost[machine_of.size()] = whole || draw(4) == 1;
+        machine_of.push_back(machine);
+      }
+    }
+    lost.reset(random() % machine_of.size());
+    const auto ranks = static_cast<std::uint32_t>(draw(3 * machine_of.size()));
+    const auto sockets = static_cast<std::uint16_t>(draw(3));
+    const auto machine = [&](int node) { return machine_of.at(static_cast<std::size_t>(node)); };
+    const auto is_lost = [&](int node) { return lost.test(static_cast<std::size_t>(node)); };
+    std::set<std::size_t> alive;
+    for (std::size_t node = 0; node < machine_of.size(); ++node) {
+      if (!lost[node]) alive.insert(machine_of[node]);
+    }
+
+    const std::vector<int> separate = shared(slots, ranks, 0);
+    const std::vector<int> homes = shared(slots, ranks, sockets);
+    const std::vector<int> now = shared(slots, ranks, sockets, lost);
+    std::map<int, int> went;
+    std::map<std::size_t, std::set<int>> in_use;
+    for (std::size_t rank = 0; rank < ranks; ++rank) {
+      ASSERT_EQ(machine(homes[rank]), machine(separate[rank])) << "slots no longer say where ranks run";
+      ASSERT_FALSE(is_lost(now[rank]));
+      ASSERT_TRUE(is_lost(homes[rank]) || now[rank] == homes[rank]);
+      ASSERT_EQ(alive.contains(machine(homes[rank])), machine(now[rank]) == machine(homes[rank]));
+      ASSERT_EQ(went.try_emplace(homes[rank], now[rank]).first->second, now[rank]) << "a team was split";
+      in_use[machine(now[rank])].insert(now[rank]);
+      ASSERT_LE(in_use[machine(now[rank])].size(), sockets);
+    }
+  }
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-foreach(topic config limits memory ring tls transport)
+foreach(topic config core_use limits memory ring tls transport)
   add_executable(${topic}_tests ${topic}_test.cpp)
   target_link_libraries(${topic}_tests PRIVATE fdsm_transport GTest::gmock GTest::gtest_main)
   add_test(NAME node.${topic} COMMAND ${topic}_tests)

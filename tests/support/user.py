@@ -15,7 +15,8 @@ SOURCE = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ["FDSM_BUILD"])
 FDSM = BUILD / "bin" / "fdsm"
 Argument = str | int | Path
-
+# On a shared node no page moves, so a test would say little.
+os.environ.setdefault("FDSM_NODES", "separate")
 
 _claims: list[socket.socket] = []
 
@@ -121,6 +122,7 @@ def install(prefix: Path) -> dict[str, str]:
         "CMAKE_PREFIX_PATH": str(prefix),
         "PYTHONPATH": str(prefix / "lib/python3/dist-packages"),
         "TMPDIR": str(prefix.parent),
+        "FDSM_NODES": os.environ["FDSM_NODES"],
     }
 
 

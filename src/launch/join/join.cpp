@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "channel/undo_list.h"
+#include "cluster/node_count.h"
 #include "cluster/whereabouts.h"
 #include "launch/departure.h"
 #include "launch/inputs/input_watch.h"
@@ -12,6 +13,7 @@
 #include "launch/join/mpi_place.h"
 #include "launch/join/neighbour_watch.h"
 #include "launch/processes/address_space.h"
+#include "launch/processes/topology.h"
 #include "launch/program_digest.h"
 #include "launch/reports/job_watch.h"
 #include "launch/reports/lookout.h"
@@ -31,13 +33,17 @@ using job::Tried;
 /// No bell tells of a checkpoint.
 constexpr unsigned looks_a_note = 10;
 
-/// The host's ranks take its running nodes in turn.
+/// The host's ranks take its running nodes in turn, or share one with those that are bound to the same
+/// socket.
 Result<NodeId> choose_node(const Site& site, std::uint32_t local_rank) {
+  const Result<bool> shares = ranks_share_nodes(site.config);
+  FDSM_TRY(shares);
+  const std::size_t turn = *shares ? Topology{~Cores{}}.socket_of(own_cores()) : local_rank;
   std::vector<NodeId> nodes = site.nodes;
   std::erase_if(nodes, [&](NodeId node) {
     return !takes_ranks(site.config.hosts[raw(node)]) || running_pid(site.folder, node) == 0;
   });
-  if (!nodes.empty()) return nodes[local_rank % nodes.size()];
+  if (!nodes.empty()) return nodes[turn % nodes.size()];
   return fail(fmt::format("no node of the cluster in {} runs on this host; `fdsm cluster up` starts them",
                           site.folder.root.string()));
 }
@@ -49,6 +55,7 @@ class Member {
         site_(site),
         order_(options.order),
         rank_(place.rank),
+        local_rank_(place.local_rank),
         under_mpi_(place.under_mpi),
         patience_(options.site.patience),
         gives_up_on_ranks_(options.give_up_on_ranks) {}
@@ -77,6 +84,7 @@ class Member {
     whereabouts.note_hosts(site_, record);
     environment_ = rank_environment({record.cluster, record.attempt, rank_}, order_.ranks,
                                     site_.folder.socket(connection_.node()));
+    environment_.push_back(fmt::format("FDSM_LOCAL_RANK={}", local_rank_));
     narrator_.join(record);
     (void)connection_.call(call::Patience{true}, call_timeout_);
     const Result<Exit> exit = attend(path);
@@ -275,6 +283,7 @@ class Member {
   const Site& site_;
   const Order& order_;
   const std::uint32_t rank_;
+  const std::uint32_t local_rank_;
   const bool under_mpi_;
   const int starter_ = ::getppid();
   const Duration patience_;

@@ -5,45 +5,48 @@
 #include <filesystem>
 #include <utility>
 
-#include "record/placement.h"
 #include "system/load.h"
 
 namespace fdsm::launch {
+namespace {
 
-std::optional<cpu_set_t> cores_for(const Site& site, std::span<const NodeId> placement, std::uint32_t rank) {
-  cpu_set_t allowed;
-  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0) return std::nullopt;
-  const auto cores = static_cast<std::size_t>(CPU_COUNT(&allowed));
-  const std::size_t nodes = site.nodes.size();
-  const std::size_t ranks = placement.size();
-  // Ranks that their node wakes together would be left on one core while others idle.
-  const bool by_rank = ranks > nodes && ranks <= cores;
-  const std::size_t shares = by_rank ? ranks : nodes;
-  const bool few_spares = 8 * ranks >= 7 * site.config.hosts.size();
-  // Between machines, a bound node that polls takes its core from the network's own work.
-  const bool one_machine = nodes == site.config.hosts.size();
-  if (nodes < 2 || shares > cores || cores > 2 * shares || !few_spares || !one_machine) return std::nullopt;
+Cores sockets_around(const Topology& topology, const Cores& cores) {
+  Cores whole = cores;
+  for (const Cores& socket : topology.sockets()) whole |= (socket & cores).any() ? socket : Cores{};
+  return whole;
+}
 
-  // A guest among other ranks keeps its home's share, which would be idle.
-  const bool alone = std::ranges::count(placement, placement[rank]) == 1;
-  const NodeId node = alone ? placement[rank] : job::home_of(rank, ranks, nodes);
-  const std::size_t place =
-      by_rank ? rank : static_cast<std::size_t>(std::ranges::find(site.nodes, node) - site.nodes.begin());
-  cpu_set_t share;
-  CPU_ZERO(&share);
-  for (std::size_t core = 0, seen = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed) && seen++ * shares / cores == place) CPU_SET(core, &share);
+}  // namespace
+
+Binding bind_ranks(const Topology& topology, std::span<const NodeId> nodes, std::vector<Cores> masks,
+                   bool full) {
+  const std::size_t ranks = nodes.size();
+  const std::size_t cores = topology.all().count();
+  for (Cores& mask : masks) mask &= topology.all();
+  // Slurm deals its tasks out to the sockets in turn, but neighbouring ranks should share one.
+  std::ranges::stable_sort(masks, {}, [&](const Cores& mask) { return topology.socket_of(mask); });
+  const bool masks_fit = masks.size() == ranks && std::ranges::count(masks, Cores{}) == 0;
+  Binding binding{masks_fit ? std::move(masks) : topology.divide(ranks)};
+  const bool takes_turns = full && ranks <= cores && cores <= 2 * ranks;
+  for (std::size_t rank = 0; rank < ranks; ++rank) {
+    Cores& own = binding.ranks[rank];
+    if (!masks_fit && ranks > cores) own = sockets_around(topology, own);
+    binding.nodes[nodes[rank]] |= takes_turns ? own : sockets_around(topology, own);
   }
-  return share;
+  return binding;
+}
+
+bool is_full(const Site& site, std::size_t ranks) {
+  return site.nodes.size() == site.config.hosts.size() && 8 * ranks >= 7 * site.nodes.size();
 }
 
 bool crowds_cores(const Site& site) { return std::cmp_greater(site.nodes.size(), allowed_cores()); }
 
-void bind_process(int pid, const cpu_set_t& cores) {
+void bind_process(int pid, const Cores& cores) {
   std::error_code gone;
   for (std::filesystem::directory_iterator thread{fmt::format("/proc/{}/task", pid), gone};
        thread != std::filesystem::directory_iterator{}; thread.increment(gone)) {
-    ::sched_setaffinity(std::stoi(thread->path().filename()), sizeof cores, &cores);
+    keep_on(cores, std::stoi(thread->path().filename()));
   }
 }
 

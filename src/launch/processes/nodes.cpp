@@ -288,18 +288,9 @@ Result<Process> NodeGroup::spawn(NodeId id, bool detached) const {
   return Process::start(command);
 }
 
-std::optional<cpu_set_t> NodeGroup::bind(std::span<const NodeId> placement, std::uint32_t rank) {
-  const NodeId id = placement[rank];
-  const Node& node = nodes_.at(id);
-  const auto own = node.process && !node.adopted ? cores_for(site_, placement, rank) : std::nullopt;
-  if (!own) return std::nullopt;
-  cpu_set_t all = *own;
-  for (std::uint32_t other = 0; other < placement.size(); ++other) {
-    if (auto cores = placement[other] == id ? cores_for(site_, placement, other) : std::nullopt)
-      CPU_OR(&all, &all, &*cores);
-  }
-  bind_process(node.process->pid(), all);
-  return own;
+void NodeGroup::bind(NodeId id, const Cores& cores) const {
+  if (const Node& node = nodes_.at(id); node.process && !node.adopted)
+    bind_process(node.process->pid(), cores);
 }
 
 void NodeGroup::on_exit(NodeId id, Node& node) {

@@ -27,9 +27,8 @@ class NodeGroup {
   NodeGroup& operator=(const NodeGroup&) = delete;
 
   void start(std::span<const NodeId> ids);
-  /// Keeps the rank's node on its ranks' shares of the cores, and returns this one's.
   /// Nodes that outlive the job are left alone.
-  std::optional<cpu_set_t> bind(std::span<const NodeId> placement, std::uint32_t rank);
+  void bind(NodeId id, const Cores& cores) const;
   /// Ends those whose sockets have gone, as with their disk. Every attempt would fail there.
   void end_unreachable() const;
   /// From now on only we stop the nodes that we started.

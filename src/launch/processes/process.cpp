@@ -85,7 +85,7 @@ int become(void* data) {
   // this.
   constexpr unsigned long only_ask = 0xffff'ffff;
   if (birth.command.rank) ::personality(static_cast<unsigned>(::personality(only_ask)) | ADDR_NO_RANDOMIZE);
-  if (const auto& cores = birth.command.cores) ::sched_setaffinity(0, sizeof *cores, &*cores);
+  if (birth.command.cores.any()) keep_on(birth.command.cores);
   if (const sched_param none{}; birth.command.patient && ::sched_getscheduler(0) == SCHED_OTHER)
     ::sched_setscheduler(0, SCHED_BATCH, &none);
   for (const int number : {SIGPIPE, SIGINT, SIGQUIT}) std::signal(number, SIG_DFL);

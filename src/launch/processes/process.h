@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/types.h"
+#include "system/cores.h"
 #include "system/exit.h"
 #include "system/fd.h"
 #include "system/result.h"
@@ -43,8 +44,8 @@ struct Command {
   const Guardian* guardian = nullptr;
   bool rank = false;       ///< It gets FDSM_RANK_PID. Any other child goes on ignoring SIGUSR1 and SIGUSR2.
   int ignored_signal = 0;  ///< One of those two that a rank ignores too.
-  std::optional<cpu_set_t> cores;  ///< Empty for the same as ours.
-  bool patient = false;            ///< Its threads do not interrupt others when they wake.
+  Cores cores;             ///< Empty for the same as ours.
+  bool patient = false;    ///< Its threads do not interrupt others when they wake.
 };
 
 /// A handle that never comes to mean another process. Dropping it leaves the process running.

@@ -32,8 +32,8 @@ std::vector<std::string> rank_environment(const job::Ticket& ticket, std::uint32
   return environment;
 }
 
-Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, const RankInput& input,
-                          const std::optional<cpu_set_t>& cores, bool patient) {
+Result<> RankGroup::start(const job::Ticket& ticket, std::uint32_t local_rank, NodeId node,
+                          const RankInput& input, const Cores& cores, bool patient) {
   const std::uint32_t rank = ticket.rank;
   Command command{.program = input.command.empty() ? program_.path : input.command.front(),
                   .arguments = input.command.empty() ? program_.arguments : input.command,
@@ -46,6 +46,7 @@ Result<> RankGroup::start(const job::Ticket& ticket, NodeId node, const RankInpu
                   .cores = cores,
                   .patient = patient};
   command.environment.push_back("FDSM_ARCHIVE=" + program_.archive);
+  command.environment.push_back(fmt::format("FDSM_LOCAL_RANK={}", local_rank));
   std::ranges::copy(input.environment, std::back_inserter(command.environment));
 
   std::array<std::unique_ptr<LabelledOutput>, 2> streams;

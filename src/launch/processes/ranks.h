@@ -16,7 +16,7 @@ struct Program {
   std::vector<std::string> arguments;  ///< With its name first.
   std::uint32_t ranks = 0;
   bool label = false;   ///< Each line of output starts with its rank.
-  bool bind = true;     ///< A rank may be kept on the same cores as its node.
+  bool bind = true;     ///< Each rank is kept on cores of its own.
   int stop_on = 0;      ///< See StopOptions::signal.
   std::string archive;  ///< Its copies need those of kept files.
 };
@@ -50,8 +50,8 @@ class RankGroup {
   RankGroup(const RankGroup&) = delete;
   RankGroup& operator=(const RankGroup&) = delete;
 
-  [[nodiscard]] Result<> start(const job::Ticket& ticket, NodeId node, const RankInput& input,
-                               const std::optional<cpu_set_t>& cores, bool patient);
+  [[nodiscard]] Result<> start(const job::Ticket& ticket, std::uint32_t local_rank, NodeId node,
+                               const RankInput& input, const Cores& cores, bool patient);
   /// For a rank that has exited with zero. Without one the job is only slower to see a mistake.
   void start_stand_in(const job::Ticket& ticket, NodeId node);
   void signal_all(int number) const;

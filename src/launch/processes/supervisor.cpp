@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "launch/processes/binding.h"
+#include "launch/slurm/slurm.h"
 #include "record/placement.h"
 
 namespace fdsm::launch {
@@ -121,16 +122,25 @@ Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& 
     ranks_.forget_exits();
     for (const NodeId node : site_.nodes) deaths_before_ranks_[node] = nodes_.deaths(node);
     nodes_.end_unreachable();
-    for (ticket.rank = 0; ticket.rank < placement.size() && result && stop_signal_ == 0; ++ticket.rank) {
-      const NodeId node = placement[ticket.rank];
-      if (!deaths_before_ranks_.contains(node)) continue;
-      const Program& program = ranks_.program();
+    std::vector<std::uint32_t> here;
+    std::vector<NodeId> their_nodes;
+    for (std::uint32_t rank = 0; rank < placement.size(); ++rank) {
+      if (!deaths_before_ranks_.contains(placement[rank])) continue;
+      here.push_back(rank);
+      their_nodes.push_back(placement[rank]);
+    }
+    const bool binds = program().bind;
+    const Binding binding =
+        bind_ranks(topology_, their_nodes, slurm::masks_of_tasks(), is_full(site_, here.size()));
+    for (const NodeId node : binds ? site_.nodes : std::vector<NodeId>{})
+      nodes_.bind(node, binding.nodes.contains(node) ? binding.nodes.at(node) : topology_.all());
+    for (std::uint32_t local = 0; local < here.size() && result && stop_signal_ == 0; ++local) {
+      ticket.rank = here[local];
       result = ranks_.start(
-          ticket, node,
+          ticket, local, their_nodes[local],
           std::exchange(
               input, {.standard = null_device(), .environment = input.environment, .command = input.command}),
-          program.bind ? nodes_.bind(placement, ticket.rank) : std::nullopt,
-          program.bind && crowds_cores(site_));
+          binds ? binding.ranks[local] : Cores{}, binds && crowds_cores(site_));
     }
   });
   return result;

@@ -6,6 +6,7 @@
 
 #include "launch/processes/nodes.h"
 #include "launch/processes/ranks.h"
+#include "launch/processes/topology.h"
 #include "launch/processes/wakeup.h"
 
 namespace fdsm::launch {
@@ -37,6 +38,7 @@ class Supervisor {
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;
 
+  [[nodiscard]] const Topology& topology() const { return topology_; }
   [[nodiscard]] const Site& site() const { return site_; }
   [[nodiscard]] const Program& program() const { return ranks_.program(); }
   [[nodiscard]] Situation situation();
@@ -63,6 +65,7 @@ class Supervisor {
   void on_own_thread(const std::function<void()>& work);
 
   const Site& site_;
+  const Topology topology_{own_cores()};
   Poller poller_;
   NodeGroup nodes_;
   RankGroup ranks_;

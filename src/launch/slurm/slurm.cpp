@@ -1,7 +1,6 @@
 #include "launch/slurm/slurm.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <boost/algorithm/string.hpp>
 #include <charconv>
@@ -49,24 +48,21 @@ std::vector<unsigned> tasks_by_host() {
   return counts;
 }
 
-/// Ours, and those to which Slurm has bound this host's other tasks.
-cpu_set_t processors_of_tasks() {
-  cpu_set_t all;
-  ::sched_getaffinity(0, sizeof all, &all);
-  const std::string_view type = first_set({"SLURM_CPU_BIND_TYPE"});
-  std::vector<std::string> entries;
-  boost::split(entries, first_set({"SLURM_CPU_BIND_LIST"}), boost::is_any_of(","));
-  for (const std::string& entry : entries) {
-    if (boost::contains(type, "map_cpu") && !entry.empty()) CPU_SET(number_at(entry), &all);
-    if (!boost::contains(type, "mask_cpu")) continue;
-    for (std::size_t cpu = 0; cpu < 4 * entry.size(); ++cpu) {
-      const char* const letter = &entry[entry.size() - 1 - cpu / 4];
-      unsigned digit = 0;
-      std::from_chars(letter, letter + 1, digit, 16);
-      if ((digit >> cpu % 4 & 1) != 0) CPU_SET(cpu, &all);
-    }
+Cores mask_from(std::string_view hexadecimal) {
+  Cores mask;
+  for (std::size_t cpu = 0; cpu < std::min(4 * hexadecimal.size(), mask.size()); ++cpu) {
+    const char* const letter = &hexadecimal[hexadecimal.size() - 1 - cpu / 4];
+    unsigned digit = 0;
+    std::from_chars(letter, letter + 1, digit, 16);
+    mask[cpu] = (digit >> cpu % 4 & 1) != 0;
   }
-  return all;
+  return mask;
+}
+
+unsigned tasks_here() {
+  const std::vector<unsigned> counts = tasks_by_host();
+  const std::size_t host = number_at(first_set({"SLURM_NODEID"}));
+  return host < counts.size() ? counts[host] : 0;
 }
 
 }  // namespace
@@ -141,11 +137,27 @@ int step_daemon() {
   return 0;
 }
 
+std::vector<Cores> masks_of_tasks() {
+  const std::string_view type = first_set({"SLURM_CPU_BIND_TYPE"});
+  std::vector<Cores> masks;
+  for (unsigned task = 0; type == "rank" && task < tasks_here(); ++task) masks.push_back(Cores{1} << task);
+  std::vector<std::string> entries;
+  boost::split(entries, first_set({"SLURM_CPU_BIND_LIST"}), boost::is_any_of(","));
+  std::erase(entries, "");
+  for (const std::string& entry : entries) {
+    if (boost::contains(type, "map_cpu")) masks.push_back(Cores{1} << number_at(entry));
+    if (boost::contains(type, "mask_cpu")) masks.push_back(mask_from(entry));
+  }
+  return masks;
+}
+
 bool act_for_host() {
   if (number_at(first_set({"SLURM_LOCALID"})) != 0) return false;
   if (std::ranges::any_of(tasks_by_host(), [](unsigned count) { return count > 1; })) {
-    const cpu_set_t all = processors_of_tasks();
-    ::sched_setaffinity(0, sizeof all, &all);
+    Cores all = own_cores();
+    for (const Cores& mask : masks_of_tasks()) all |= mask;
+    // Slurm binds by locality domains only in a job that has the whole host.
+    keep_on(boost::contains(first_set({"SLURM_CPU_BIND_TYPE"}), "ldom") ? ~Cores{} : all);
   }
   return true;
 }

@@ -3,6 +3,7 @@
 
 #include "cluster/host_list.h"
 #include "launch/order.h"
+#include "system/cores.h"
 
 namespace fdsm::launch::slurm {
 
@@ -34,5 +35,7 @@ namespace fdsm::launch::slurm {
 /// A host needs one launcher. True in its first task, which takes over the processors of the others, and
 /// outside Slurm. The others have nothing to do.
 [[nodiscard]] bool act_for_host();
+/// The processors to which Slurm has bound each of this host's tasks. Empty if it does not say.
+[[nodiscard]] std::vector<Cores> masks_of_tasks();
 
 }  // namespace fdsm::launch::slurm
