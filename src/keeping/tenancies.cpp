@@ -481,7 +481,8 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   if (lapsed && holdings(shard).visible) {
     for (Occupant* occupant : occupants_) occupant->withdraw(shard);
   }
-  if (tenancy.given_up || holds_up_recall(tenancy)) give_up(shard, tenancy);
+  // Once it reaches three keepers again its saves can finish, and they should not seal ahead of those.
+  if (holds_up_recall(tenancy)) give_up(shard, tenancy);
   if (tenancy.state != State::active) return;
 
   if (!tenancy.awaited) {

@@ -136,7 +136,7 @@ void Links::tick() {
     if (probes_.delay(link.node) > Duration{}) late_machines.insert(context_.host(link.node).machine);
     if (link.tenant) look_after_tenant(link);
     const Duration silence = now - link.lease.heard_at();
-    if (link.patience.awaits_answer() && silence > context_.timing.fading &&
+    if (link.patience.awaits_answer() && silence > context_.timing.silence + context_.timing.tick &&
         silence < Split::leases * context_.timing.lease)
       silent_machines.insert(context_.host(link.node).machine);
     if (now - link.lease.sent_at() < context_.timing.lease &&

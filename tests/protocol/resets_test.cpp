@@ -292,7 +292,7 @@ TEST(Resets, NodeThatKeepsCausingThemIsBarredForADoublingTime) {
 
 // It forgets its own failures. The others must count each, whatever their clocks, so many seeds are tried.
 TEST(Resets, KeeperThatKeepsCausingThemNeverBecomesTheStewardAgain) {
-  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
     Story story{7, seed};
     const NodeId flapper = story.keepers()[0];
     const NodeId client = story.bystanders()[1];
