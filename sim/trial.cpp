@@ -56,6 +56,9 @@ Settings choose_settings(Random& random, std::size_t hosts) {
   settings.expect_writers_back = random.percent(30);
   settings.registered_reads = random.one_of<std::size_t>({0, 0, 1, 32});
   settings.leases_before_rest = random.one_of({0.02, 0.2, 1.0, 16.0});
+  settings.ranks_dirty_memory = random.percent(50);
+  settings.pages_in_recalls = random.one_of<std::uint64_t>({1, 1, 4, 1 << 15});
+  settings.least_fill = random.one_of<std::uint64_t>({0, 1, 1, 8});
   return settings;
 }
 

@@ -35,8 +35,10 @@ void SectionPages::note_write(ProcessId process, PageId page) {
 void SectionPages::note_stores(ProcessId process) {
   if (context_.counters.dirty_pages > Sections::most_pages) return;
   Frames& frames = coherence_.frames();
-  for (const PageId page : frames.dirty_pages()) {
-    if (frames.looks_changed(*coherence_.find(page))) sections_[process].written.insert(page);
+  for (const PageRun run : frames.dirty_pages()) {
+    for (const PageId page : run.pages()) {
+      if (frames.looks_changed(*coherence_.find(page))) sections_[process].written.insert(page);
+    }
   }
   context_.expect_input({});
 }

@@ -48,6 +48,7 @@ void Urges::note_call(const Call& call, Time since) {
 }
 
 void Urges::urge(ShardId shard) {
+  shards_.insert(shard);
   for (const Seat& seat : directory_.view(shard).seats) keepers_.insert(seat.node);
 }
 
@@ -84,6 +85,9 @@ void Urges::tick() {
   context_.counters.urges += keepers.size();
   for (const NodeId keeper : keepers)
     links_.post(keeper, msg::Urged{context_.timing.interest + context_.grace});
+  for (const ShardId shard : std::exchange(shards_, {})) {
+    for (const Seat& seat : directory_.view(shard).seats) links_.post(seat.node, msg::Expedite{shard});
+  }
 }
 
 }  // namespace fdsm

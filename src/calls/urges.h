@@ -39,6 +39,7 @@ class Urges {
   std::deque<std::pair<Time, Fault>> young_faults_;
   boost::container::flat_set<Fault> old_faults_;
   boost::container::flat_set<NodeId> keepers_;  ///< To be urged.
+  boost::container::flat_set<ShardId> shards_;  ///< To be named to theirs.
   Time urged_at_{};
   Time all_urged_for_lock_at_{};
 };

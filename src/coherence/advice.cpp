@@ -9,7 +9,7 @@ Advice::Advice(Context& context, Coherence& coherence)
 
 PageView Advice::view(PageId id) const {
   if (coherence_.imports_.covers(id)) return {.asked = Access::read};
-  const Page* page = table_.find(id);
+  const Page* page = table_.peek(id);
   if (page == nullptr) return {};
   PageView view{page->role() == Role::owner, !page->copy_set.empty(), page->role() == Role::reader,
                 page->access()};
@@ -32,16 +32,16 @@ PageView Advice::view(PageId id) const {
 }
 
 std::optional<std::uint64_t> Advice::digest(PageId id) const {
-  const Page* page = table_.find(id);
+  const Page* page = table_.peek(id);
   // Access that was given in this round of pages is not in force yet, and the Memory may lack the bytes.
   if (page == nullptr || !page->dirty() || frames_.installing(*page)) return digest_of_version(id);
-  return frames_.glance(*page).low;
+  return frames_.glance(*page, id).low;
 }
 
 std::optional<std::uint64_t> Advice::digest_of_version(PageId id) const {
-  const Page* page = table_.find(id);
+  const Page* page = table_.peek(id);
   if (page == nullptr || page->role() != Role::owner || !page->loaded()) return std::nullopt;
-  return page->fingerprint.low;
+  return page->fingerprint_of(id).low;
 }
 
 bool Advice::resumed(PageId id) const {
@@ -53,6 +53,7 @@ bool Advice::want(PageId id, Access access, bool hinted) {
   if (!context_.layout.in_block(id)) return false;
   const PageView now = view(id);
   if (std::max(now.access, now.asked) >= access) return false;
+  if (coherence_.opener_.opens_run(id)) return false;
   Page& page = table_[id];
   (access == Access::write ? page.demand().write : page.demand().read) = true;
   page.demand().hinted = hinted;
@@ -85,7 +86,7 @@ void Advice::pull_at_barrier(PageGroup group, PageGroup::Mask mapped) {
 void Advice::give_up(std::vector<PageGroup> groups) { coherence_.puller_.drop(groups); }
 
 void Advice::withdraw(PageId id) {
-  Page* page = table_.find(id);
+  Page* page = table_.peek(id);
   if (page == nullptr || !page->activity || Stays::needed(page->demand())) return;
   Demand& demand = page->demand();
   if (!demand.read && !demand.write) return;
@@ -107,7 +108,7 @@ void Advice::expect_discard(ProcessId process, std::vector<PageId> pages) {
 bool Advice::letting_go(ProcessId process) const { return context_.ports.memory.letting_go(process); }
 
 void Advice::reconsider(PageId id) {
-  Page* page = table_.find(id);
+  Page* page = table_.peek(id);
   if (page != nullptr && page->activity && !page->traffic().queue.empty()) table_.wake(*page);
 }
 

@@ -5,10 +5,12 @@
 #include "coherence/exposure.h"
 #include "coherence/gates.h"
 #include "coherence/imports.h"
+#include "coherence/opener.h"
 #include "coherence/owner.h"
 #include "coherence/pusher.h"
 #include "coherence/reclaimer.h"
 #include "coherence/requester.h"
+#include "coherence/save_queue.h"
 #include "coherence/sweep.h"
 #include "core/contention.h"
 
@@ -51,6 +53,7 @@ class Coherence final : public Occupant {
   [[nodiscard]] Imports& imports() { return imports_; }
   [[nodiscard]] Advisor& advisor() { return stays_.advisor(); }
   [[nodiscard]] Sweep& sweep() { return sweep_; }
+  [[nodiscard]] Opener& opener() { return opener_; }
   [[nodiscard]] LocalWork& local() { return local_; }
   [[nodiscard]] PageTable& table() { return table_; }
   [[nodiscard]] std::uint64_t grants_taken() const { return owner_.grants_taken(); }
@@ -114,6 +117,8 @@ class Coherence final : public Occupant {
   /// For a message that only the steward takes.
   template <class Kind>
   void as_steward(Peer from, Kind& message, auto& taker);
+  /// The same as fault(), with the page's own record.
+  void fault(ProcessId process, Page& entry, Access access, bool borrows);
   void pass_on(msg::Request bundle);
   void step(Page& page);
   void locate(Page& page, const Tenancy& tenancy);
@@ -142,12 +147,15 @@ class Coherence final : public Occupant {
   Combiner combiner_;
   Release release_;
   Stays stays_{context_, table_, router_};
-  Sweep sweep_;
+  Cutter cutter_;
+  Sweep sweep_{context_, tenancies_, table_, frames_, debts_, local_, cutter_};
+  SaveQueue save_queue_{context_, table_, frames_, local_, release_, cutter_};
   FirmReads firm_reads_;
   Owner owner_;
   Requester requester_;
   Reloader reloader_;
   Reclaimer reclaimer_;
+  Opener opener_{context_, links_, tenancies_, table_, frames_, local_, reloader_};
   std::size_t steps_left_ = 0;
   std::multimap<ShardId, std::function<void()>> early_;
   boost::unordered_flat_map<PageId, Contention> contention_;

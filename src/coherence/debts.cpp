@@ -114,8 +114,8 @@ bool Debts::pay_now(const Page& page, std::function<void()> done) {
 
 void Debts::call_in_unmoved() {
   make_due_by_page(awaited_, [&](const Debt& debt) {
-    const Page* page = table_.find(debt.page);
     if (!debt.extent.pages.empty()) return true;
+    const Page* page = table_.find(debt.page);
     return page != nullptr && page->role() == Role::owner && !page->dirty() && page->version == debt.version;
   });
 }
@@ -178,8 +178,8 @@ void Debts::pay(Entry entry, bool in_background, std::function<void()> then) {
   ++paying_;
   const auto done = [this, entry, then = std::move(then)] {
     const Debt& paid = entry->second;
-    if (paid.extent.pages.empty()) on_paid(paid.page, paid.version);
-    for (const ExtentPage& saved : paid.extent.pages) on_paid(saved.page, saved.version);
+    const ExtentPage lone{paid.page, paid.version};
+    on_paid(paid.extent.pages.empty() ? std::span{&lone, 1} : paid.extent.pages);
     erase(entry);
     if (then) then();
   };

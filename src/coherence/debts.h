@@ -22,6 +22,8 @@ class Debts {
   /// it `replaces`. This one is paid whole, and nothing replaces it.
   void incur(Extent extent, std::uint64_t place, bool pay_now);
   [[nodiscard]] bool replaces(PageId page, Version version) { return replaceable(page, version) != nullptr; }
+  /// The page has a debt that is no part of an extent.
+  [[nodiscard]] bool has_lone(PageId page) const { return last_.contains(page); }
   /// A save of that later version begins, and ends. It may make a debt needless.
   void cover(PageId page, Version version);
   void covered(PageId page);
@@ -36,7 +38,7 @@ class Debts {
   /// to be sent.
   bool pay_now(const Page& page, std::function<void()> done = {});
   /// Is told of each version that has been paid.
-  std::function<void(PageId, Version)> on_paid;
+  std::function<void(std::span<const ExtentPage>)> on_paid;
   [[nodiscard]] bool paying() const { return paying_ > 0; }
   [[nodiscard]] bool paid(std::uint64_t mark) const { return debts_.empty() || debts_.begin()->first > mark; }
 
@@ -54,7 +56,8 @@ class Debts {
   /// The pages that count against the dirty limit. One checkpoint's extents do not, since their pages are
   /// opened again at once.
   [[nodiscard]] std::size_t size() const {
-    return lone_ + in_extents_ - std::min(in_extents_, context_.settings.dirty_limit);
+    return lone_ + in_extents_ -
+           std::min(in_extents_, std::max(context_.settings.dirty_limit, context_.dirty_limit()));
   }
   /// The pages of memory taken by those that hold a whole page of their own, with their entries.
   [[nodiscard]] std::size_t lone_memory() const { return lone_ + lone_ / 8; }

@@ -19,15 +19,15 @@ constexpr std::uint64_t cuts_remembered = 64;
 }  // namespace
 
 std::optional<Fingerprint> EarlySaves::change_in(PageId id) {
-  const Page* page = table_.find(id);
+  const Page* page = table_.peek(id);
   if (page == nullptr || page->access() != Access::write) return std::nullopt;
-  const Fingerprint found = frames_.glance(*page);
-  return found != page->fingerprint ? std::optional{found} : std::nullopt;
+  const Fingerprint found = frames_.glance(*page, id);
+  return found != page->fingerprint_of(id) ? std::optional{found} : std::nullopt;
 }
 
 bool EarlySaves::rests(Stripe& stripe) {
-  const auto last = change_in(stripe.pages.back());
-  const auto first = last ? change_in(stripe.pages.front()) : std::nullopt;
+  const auto last = change_in(stripe.last());
+  const auto first = last ? change_in(stripe.first()) : std::nullopt;
   if (!first || !last) return false;
   const std::array ends{*first, *last};
   if (std::exchange(stripe.ends, ends) == ends && stripe.changes > 0) return true;
@@ -48,24 +48,34 @@ void EarlySaves::note_cut(bool blocks) {
     const bool taken = stripe.state == Stripe::State::taken;
     const std::size_t before = rewritten.size();
     const auto is_open = [&](PageId id) { return change_in(id).has_value(); };
-    if (taken) std::ranges::copy_if(stripe.pages, std::back_inserter(rewritten), is_open);
+    const auto add_if_changed = [&](const Page& record) {
+      if (record.access() == Access::write)
+        std::ranges::copy_if(record.pages().pages(), std::back_inserter(rewritten), is_open);
+    };
+    for (const PageRun run : taken ? stripe.runs : Runs{}) table_.for_each_in(run, add_if_changed);
     if (taken ? rewritten.size() == before : stripe.state != Stripe::State::watched && rests(stripe))
-      trusted_.insert(stripe_of(stripe.pages.front()));
+      trusted_.insert(stripe_of(stripe.first()));
   }
   context_.counters.early_saves_wasted += rewritten.size();
   late_.insert(rewritten.begin(), rewritten.end());
 }
 
-void EarlySaves::note_thaw(std::span<const PageId> reopened) {
+void EarlySaves::note_thaw(std::span<const PageRun> reopened) {
   gap_ = cut_at_ - std::exchange(thawed_at_, context_.now);
   const Duration saving = context_.now - std::exchange(first_save_at_, never);
   const bool worthwhile = blocks_ && saving >= gap_ / least_part_of_gap;
   if ((!worthwhile && !context_.settings.rash_early_saves) || !context_.settings.tuning.prefetch) return;
-  for (const PageId id : reopened) {
-    if (late_.contains(id)) continue;
-    if (stripes_.empty() || stripe_of(stripes_.back().pages.front()) != stripe_of(id))
+  const auto watch = [&](PageRun run) {
+    if (run.count == 0) return;
+    if (stripes_.empty() || stripe_of(stripes_.back().first()) != stripe_of(run.first))
       stripes_.emplace_back();
-    stripes_.back().pages.push_back(id);
+    stripes_.back().runs.push_back(run);
+  };
+  for (const PageRun run : reopened) {
+    PageId from = run.first;
+    for (auto late = late_.lower_bound(from); late != late_.end() && *late < run.end(); ++late)
+      watch(PageRun::between(std::exchange(from, PageId{raw(*late) + 1}), *late));
+    watch(PageRun::between(from, run.end()));
   }
   next_look_ = context_.now;
 }
@@ -76,7 +86,7 @@ void EarlySaves::look() {
     if (stripe.state != Stripe::State::watched || stripe.changes > most_changes) continue;
     if (!rests(stripe)) {
       ++watched;
-    } else if (planted("early-save-without-trial") || trusted_.contains(stripe_of(stripe.pages.front())) ||
+    } else if (planted("early-save-without-trial") || trusted_.contains(stripe_of(stripe.first())) ||
                context_.settings.rash_early_saves) {
       stripe.state = Stripe::State::finished;
       finished_.push_back(&stripe);
@@ -94,12 +104,13 @@ bool EarlySaves::any_finished() {
   return !finished_.empty();
 }
 
-std::span<const PageId> EarlySaves::take_finished() {
+std::span<const PageRun> EarlySaves::take_finished() {
+  if (finished_.empty()) return {};
   Stripe& stripe = *finished_.front();
   finished_.pop_front();
   stripe.state = Stripe::State::taken;
   first_save_at_ = std::min(first_save_at_, context_.now);
-  return stripe.pages;
+  return {stripe.runs.data(), stripe.runs.size()};
 }
 
 }  // namespace fdsm

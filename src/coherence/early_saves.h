@@ -17,13 +17,14 @@ class EarlySaves {
   /// Before a cut takes any page. The ranks wait for one that `blocks` to be saved.
   void note_cut(bool blocks);
   /// It is over, and these pages, in order, are open again.
-  void note_thaw(std::span<const PageId> reopened);
+  void note_thaw(std::span<const PageRun> reopened);
   /// Whether some pages seem finished. It asks for the turns that it needs.
   [[nodiscard]] bool any_finished();
   /// At most an extent's worth, in order. The caller shuts them at once.
-  [[nodiscard]] std::span<const PageId> take_finished();
+  [[nodiscard]] std::span<const PageRun> take_finished();
 
  private:
+  using Runs = boost::container::small_vector<PageRun, 1>;
   struct Stripe {
     enum class State : std::uint8_t {
       watched,
@@ -31,10 +32,13 @@ class EarlySaves {
       finished,
       taken,
     };
-    std::vector<PageId> pages;
+    Runs runs;
     State state = State::watched;
     std::array<Fingerprint, 2> ends{};  ///< At the last look.
     int changes = 0;
+
+    [[nodiscard]] PageId first() const { return runs.front().first; }
+    [[nodiscard]] PageId last() const { return PageId{raw(runs.back().end()) - 1}; }
   };
 
   [[nodiscard]] std::uint64_t stripe_of(PageId page) const {

@@ -1,5 +1,6 @@
 #include "coherence/page_table.h"
 
+#include "core/invariant.h"
 #include "core/planted.h"
 
 namespace fdsm {
@@ -11,6 +12,16 @@ constexpr std::size_t most_dormant = 196608;
 constexpr std::size_t most_dormant_per_page = 3;
 /// A whole entry counts as this many dormant ones.
 constexpr std::size_t entry_weight = 3;
+constexpr std::uint8_t cuts_alone = 16;
+
+void inherit(Page& heir, const Page& record) {
+  heir.inherit(record, raw(heir.id) - raw(record.id));
+  heir.reverted = record.reverted;
+  heir.hints = record.hints;
+  heir.epoch = record.epoch;
+  heir.version = record.version;
+  heir.author = record.author;
+}
 
 }  // namespace
 
@@ -20,11 +31,86 @@ PageTable::Shard& PageTable::shard(ShardId id) {
   return *shard;
 }
 
+PageRun PageTable::stripe_of(PageId id) const {
+  const Layout& layout = context_.layout;
+  const std::uint64_t length = context_.settings.extent_pages;
+  const PageRun shard{PageId{raw(id) / layout.shard_pages() * layout.shard_pages()}, layout.shard_pages()};
+  const PageRun stripe{PageId{raw(id) / length * length}, length};
+  if (!layout.in_block(id)) return {id};
+  return (planted("extent-across-shards") ? stripe : stripe.within(shard)).within({{}, layout.block_pages()});
+}
+
+PrivateRun* PageTable::run_with(const Shard& shard, PageId id) const {
+  if (shard.runs.empty()) return nullptr;
+  const auto stripe = shard.runs.find(raw(id) / context_.settings.extent_pages);
+  if (stripe == shard.runs.end()) return nullptr;
+  const auto run =
+      std::ranges::find_if(stripe->second, [&](auto& one) { return one->pages().overlaps({id}); });
+  return run != stripe->second.end() ? run->get() : nullptr;
+}
+
 Page* PageTable::find(PageId id) {
+  Page* page = peek(id);
+  if (page == nullptr || !page->is_run()) return page;
+  dissolve(*page);
+  page = peek(id);
+  page->hints.stays_alone = cuts_alone;
+  return page;
+}
+
+Page& PageTable::add(PageRun run) {
+  Shard& shard = this->shard(context_.layout.shard_of(run.first));
+  if (run.count == 1) return add(shard, run.first);
+  entries_ += run.count;
+  context_.counters.pages_in_private_runs += run.count;
+  auto& stripe = shard.runs[raw(run.first) / context_.settings.extent_pages];
+  return *stripe.emplace_back(std::make_unique<PrivateRun>(run));
+}
+
+void PageTable::join(std::span<Page* const> records) {
+  Page* const run = &add(PageRun::between(records.front()->id, records.back()->pages().end()));
+  inherit(*run, *records.front());
+  auto next = run->fingerprints().begin();
+  for (Page* const record : records) next = std::ranges::copy(record->fingerprints(), next).out;
+  replace(records, {&run, 1});
+}
+
+void PageTable::dissolve(Page& run) {
+  ++context_.counters.runs_dissolved;
+  std::vector<Page*> pages;
+  for (const PageId id : run.pages().pages()) {
+    Page& page = *pages.emplace_back(&add(shard_of(run), id));
+    inherit(page, run);
+    page.fingerprint = run.fingerprint_of(id);
+    if (planted("dissolved-run-passes-for-saved")) page.note_saved();
+  }
+  replace(std::array{&run}, pages);
+}
+
+void PageTable::replace(std::span<Page* const> old, std::span<Page* const> fresh) {
+  if (old.front()->dirty()) on_replaced(old, fresh);
+  for (Page* const page : fresh) loaded_.insert(Ages::s_iterator_to(*old.front()), *page);
+  for (Page* const page : old) {
+    loaded_.erase(Ages::s_iterator_to(*page));
+    erase(*page);
+  }
+}
+
+std::vector<Page*> PageTable::runs_in(ShardId id) {
+  std::vector<Page*> runs;
+  for (const auto& [number, stripe] : shard(id).runs) {
+    for (const auto& run : stripe) runs.push_back(run.get());
+  }
+  std::ranges::sort(runs, {}, &Page::id);
+  return runs;
+}
+
+Page* PageTable::peek(PageId id) {
   const auto& shard = shards_[raw(context_.layout.shard_of(id))];
   if (!shard) return nullptr;
   const auto page = shard->pages.find(id);
   if (page != shard->pages.end()) return page->second.get();
+  if (PrivateRun* const run = run_with(*shard, id)) return run;
   const auto asleep = shard->dormant.of(id);
   if (asleep.empty()) return nullptr;
 
@@ -46,7 +132,8 @@ Page* PageTable::find(PageId id) {
 
 bool PageTable::knows(PageId id) const {
   const Shard* shard = find(context_.layout.shard_of(id));
-  return shard != nullptr && (shard->pages.contains(id) || !shard->dormant.of(id).empty());
+  return shard != nullptr &&
+         (shard->pages.contains(id) || run_with(*shard, id) != nullptr || !shard->dormant.of(id).empty());
 }
 
 void PageTable::warm(PageId id) const {
@@ -70,8 +157,14 @@ Page& PageTable::operator[](PageId id) {
 
 void PageTable::erase(Page& page) {
   if (page.age.is_linked()) hints_.erase(Ages::s_iterator_to(page));
-  --entries_;
-  shard_of(page).pages.erase(PageId{page.id});
+  entries_ -= page.count;
+  Shard& shard = shard_of(page);
+  if (!page.is_run()) return void(shard.pages.erase(PageId{page.id}));
+  context_.counters.pages_in_private_runs -= page.count;
+  const auto stripe = shard.runs.find(raw(page.id) / context_.settings.extent_pages);
+  stripe->second.erase(
+      std::ranges::find(stripe->second, &page, [](auto& run) -> Page* { return run.get(); }));
+  if (stripe->second.empty()) shard.runs.erase(stripe);
 }
 
 void PageTable::note_first_handoff(PageId id, Peer owner) {
@@ -109,6 +202,7 @@ void PageTable::put_away(Page& page) {
 }
 
 void PageTable::wake(Page& page) {
+  INVARIANT(!page.is_run(), "a run was to take a page's step");
   if (!std::exchange(page.ready, true)) ready_.push_back(page.id);
 }
 
@@ -152,12 +246,13 @@ void PageTable::enter_loaded(Page& page) {
   if (page.age.is_linked()) hints_.erase(Ages::s_iterator_to(page));
   page.leaving = false;
   loaded_.push_back(page);
-  ++shard_of(page).loaded;
-  ++context_.counters.resident_pages;
+  staying_ += page.count;
+  shard_of(page).loaded += page.count;
+  context_.counters.resident_pages += page.count;
 }
 
 void PageTable::leave_loaded(Page& page) {
-  if (page.age.is_linked()) loaded_.erase(Ages::s_iterator_to(page));
+  if (page.age.is_linked()) loaded_.erase(Ages::s_iterator_to(page)), --staying_;
   page.leaving = false;
   --shard_of(page).loaded;
   --context_.counters.resident_pages;
@@ -177,12 +272,13 @@ void PageTable::tidy(Page& page) {
 }
 
 void PageTable::mark_leaving(Page& page) {
-  if (!std::exchange(page.leaving, true)) loaded_.erase(Ages::s_iterator_to(page));
+  if (!std::exchange(page.leaving, true)) loaded_.erase(Ages::s_iterator_to(page)), --staying_;
   wake(page);
 }
 
 void PageTable::shed() {
-  while (loaded_.size() > context_.settings.resident_limit) {
+  while (staying_ > context_.resident_limit) {
+    if (loaded_.front().is_run()) dissolve(loaded_.front());
     mark_leaving(loaded_.front());
     ++context_.counters.pages_dropped;
   }
@@ -195,8 +291,7 @@ void PageTable::shed() {
 
 std::optional<ShardId> PageTable::most_cluttered() const {
   const std::size_t bare = entries_ - context_.counters.resident_pages - hints_.size();
-  if (dormant_ + entry_weight * bare <=
-      most_dormant + most_dormant_per_page * context_.settings.resident_limit)
+  if (dormant_ + entry_weight * bare <= most_dormant + most_dormant_per_page * context_.resident_limit)
     return std::nullopt;
   const auto worst = std::ranges::max_element(shards_, {}, [](const std::unique_ptr<Shard>& shard) {
     return shard ? static_cast<std::ptrdiff_t>(shard->pages.size() + shard->dormant.size()) -

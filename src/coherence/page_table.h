@@ -33,6 +33,9 @@ class PageTable {
   };
   struct Shard {
     boost::unordered_flat_map<PageId, std::unique_ptr<Page>> pages;
+    /// By their stripe. Their pages are not in `pages`.
+    boost::unordered_flat_map<std::uint64_t, boost::container::small_vector<std::unique_ptr<PrivateRun>, 1>>
+        runs;
     PageRuns<Dormant> dormant;
     std::vector<PageId> awaiting_tenancy;
     /// At the steward: the copy sets of the pages that nobody has asked for in this generation.
@@ -52,8 +55,29 @@ class PageTable {
 
   explicit PageTable(Context& context) : context_(context), shards_(context.layout.shards()) {}
 
+  /// The page's own record. It dissolves a run that has the page.
   [[nodiscard]] Page* find(PageId id);
-  /// The same, without reviving a dormant entry.
+  /// The record that stands for the page, which may be a run. That lasts until the next find() or join().
+  [[nodiscard]] Page* peek(PageId id);
+  /// Calls `visit(record)` for those that stand for any of these pages. It may dissolve that one.
+  void for_each_in(PageRun run, auto visit) {
+    for (PageId id = run.first; id < run.end();) {
+      Page* const record = peek(id);
+      id = record != nullptr ? record->pages().end() : PageId{raw(id) + 1};
+      if (record != nullptr) visit(*record);
+    }
+  }
+  /// The pages that may share an extent or a run with this one.
+  [[nodiscard]] PageRun stripe_of(PageId id) const;
+  /// For pages of one stripe that it does not know.
+  Page& add(PageRun run);
+  /// Makes one record of these, which are in order and fit for a PrivateRun.
+  void join(std::span<Page* const> records);
+  void dissolve(Page& run);
+  [[nodiscard]] std::vector<Page*> runs_in(ShardId id);
+  /// Is told of dirty records that are about to give way to others.
+  std::function<void(std::span<Page* const> old, std::span<Page* const> fresh)> on_replaced;
+  /// Whether it has any record of the page. It revives no dormant entry.
   [[nodiscard]] bool knows(PageId id) const;
   /// Starts to bring its entry into the processor's cache.
   void warm(PageId id) const;
@@ -71,6 +95,7 @@ class PageTable {
   void wake(PageId id);
   void wake_at(Page& page, Time time);
   void await_tenancy(Page& page);
+  [[nodiscard]] std::size_t ready() const { return ready_.size(); }
   /// The pages that have been due longest, in address order.
   [[nodiscard]] std::vector<PageId> take_ready(std::size_t most);
 
@@ -91,13 +116,17 @@ class PageTable {
   using Timer = std::pair<Time, PageId>;
 
   Page& add(Shard& shard, PageId id);
+  [[nodiscard]] PrivateRun* run_with(const Shard& shard, PageId id) const;
+  /// Those that are `fresh` have their state already. The others are freed.
+  void replace(std::span<Page* const> old, std::span<Page* const> fresh);
   void put_away(Page& page);
 
   Context& context_;
   std::vector<std::unique_ptr<Shard>> shards_;
-  Ages loaded_;  ///< Pages with bytes, except those that are leaving.
-  Ages hints_;   ///< Idle pages without, whose entries may be forgotten or made dormant.
-  std::size_t entries_ = 0;
+  Ages loaded_;              ///< Pages with bytes, except those that are leaving.
+  Ages hints_;               ///< Idle pages without, whose entries may be forgotten or made dormant.
+  std::size_t staying_ = 0;  ///< The pages in `loaded_`.
+  std::size_t entries_ = 0;  ///< Also in pages.
   std::size_t dormant_ = 0;
   std::deque<PageId> ready_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;

@@ -72,7 +72,7 @@ class Reclaimer {
   /// The page, if it still waits for that read.
   [[nodiscard]] Page* awaiting(PageId id, std::uint64_t serial);
   [[nodiscard]] bool over_limit(std::size_t more = 0) const {
-    return pages_ + more + context_.counters.resident_pages > context_.settings.resident_limit;
+    return pages_ + more + context_.counters.resident_pages > context_.resident_limit;
   }
   void set_aside(Page& page, bool in_place);
   void drop(Shards::iterator shard);

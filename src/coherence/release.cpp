@@ -36,7 +36,7 @@ void Release::save_version(Page& page, std::function<void()> done) {
   context_.expect_input(saver_.usual_wait());
   if (debts_.pay_now(page, done) || planted("firm-read-left-to-author")) return;
   const auto saved = [this, id = page.id, version = page.version, done = std::move(done)] {
-    debts_.on_paid(id, version);
+    debts_.on_paid(std::array{ExtentPage{id, version}});
     done();
   };
   saver_.save(page.id, page.version, page.epoch, {frames_.snapshot(page), page.receipts}, saved,
@@ -67,28 +67,18 @@ void Release::make_debt(Page& page) {
   frames_.clean(page);
 }
 
-bool Release::pack(Page& page, Packer& packer) {
-  const Version version = saver_.next_version(page.id, page.version);
-  if ((!planted("extent-drops-receipts") && !page.receipts.empty()) || debts_.replaces(page.id, version)) {
-    make_debt(page);
-    return false;
-  }
-  const PageBytes& bytes = context_.ports.memory.bytes(page.id);
-  const Fingerprint found = frames_.fingerprint(bytes);
-  if (found == page.fingerprint) {
-    found_unchanged(page);
-    return false;
-  }
-  adopt(page, version, found);
-  packer.add({page.id, version, page.epoch}, &bytes);
+void Release::note_packed(Page& page, Version version, std::span<const Fingerprint> fingerprints) {
+  adopt(page, version, fingerprints.front());
+  std::ranges::copy(fingerprints, page.fingerprints().begin());
+  page.reverted = 0;
   planted("extent-counts-as-saved") ? page.note_saved() : page.note_debt();
   frames_.clean(page);
-  return true;
 }
 
 void Release::adopt(Page& page, Version version, Fingerprint fingerprint) {
-  if (page.unsaved() && page.author != context_.self.node && page.version.interval == version.interval)
-    debts_.overtake(page.id, version, page.author);
+  if (page.unsaved() && page.author != context_.self.node && page.version.interval == version.interval) {
+    for (const PageId id : page.pages().pages()) debts_.overtake(id, version, page.author);
+  }
   page.version = version;
   page.fingerprint = fingerprint;
   page.author = context_.self.node;

@@ -29,9 +29,10 @@ class Release {
   bool snapshot(Page& page);
   /// The same for one that is protected already, and is not to be opened again.
   void make_debt(Page& page);
-  /// The same, but the version goes to `packer`, straight from the Memory, unless it needs a debt of its
-  /// own. If it did, the caller owes it to Debts in this turn.
-  [[nodiscard]] bool pack(Page& page, Packer& packer);
+  /// The same for a record whose bytes are in an extent, which the caller owes to Debts in this turn.
+  void note_packed(Page& page, Version version, std::span<const Fingerprint> fingerprints);
+  /// For a protected record whose bytes are those of its version.
+  void found_unchanged(Page& page);
   /// No store can reach the page.
   bool protect(Page& page);
   /// Saves the result of operations, whose senders have come that far. They show only when `done` is called.
@@ -40,6 +41,7 @@ class Release {
   void vacate(Page& page);
   /// Takes up saves that were put off for want of room.
   void resume_backlog();
+  [[nodiscard]] std::size_t backlog() const { return backlog_.size(); }
 
  private:
   /// Whether a dirty page can become a debt.
@@ -52,7 +54,6 @@ class Release {
   void adopt(Page& page, Version version, Fingerprint fingerprint);
 
   [[nodiscard]] bool worth_reopening(const Page& page) const;
-  void found_unchanged(Page& page);
 
   Context& context_;
   Saver& saver_;

@@ -14,11 +14,6 @@ constexpr int most_adoptions_in_vain = 16;
 /// One may be a header that all ranks read.
 constexpr int orphans_that_show_a_tile = 2;
 
-/// Beyond the limit, pages would be saved to make room for guesses.
-std::uint64_t most_opened(const Settings& settings) {
-  return std::min(settings.dirty_limit, settings.resident_limit / 2) / 4 * 3;
-}
-
 }  // namespace
 
 void Reloader::expect(Page& page) {
@@ -29,7 +24,7 @@ void Reloader::expect(Page& page) {
 
 // A quarter is left for the pages that ranks ask for.
 std::uint64_t Reloader::room() const {
-  const std::uint64_t limit = context_.settings.resident_limit - context_.settings.resident_limit / 4;
+  const std::uint64_t limit = context_.resident_limit - context_.resident_limit / 4;
   return limit - std::min(limit, context_.counters.resident_pages + coming_.size());
 }
 
@@ -54,7 +49,7 @@ void Reloader::note_store(const Page& page) {
 void Reloader::note_load(PageId id) {
   begin_attempt();
   if (!lacks_its_pages() || attempt_.orphans_loaded >= orphans_that_show_a_tile) return;
-  const Page* last = table_.find(std::exchange(attempt_.last_load, id).value_or(id));
+  const Page* last = table_.peek(std::exchange(attempt_.last_load, id).value_or(id));
   if (last == nullptr || last->role() == Role::none || last->version.serial == 0) return;
   const Tenancy* tenancy = tenancies_.find(context_.layout.shard_of(last->id));
   if (tenancy == nullptr || last->version.generation == tenancy->view.generation) return;
@@ -111,7 +106,7 @@ void Reloader::go_on_adopting() {
 }
 
 bool Reloader::is_anothers(PageId id, Peer asker) {
-  const Page* page = table_.find(id);
+  const Page* page = table_.peek(id);
   if (page == nullptr) {
     const auto& readers = table_.shard(context_.layout.shard_of(id)).reclaimed;
     return !planted("adopted-over-its-readers") &&
@@ -145,9 +140,24 @@ msg::Regained Reloader::find_orphans(Peer asker, const msg::Adopt& adopt) {
   return orphans;
 }
 
+msg::Regained Reloader::find_blanks(const msg::Adopt& adopt) {
+  const Layout& layout = context_.layout;
+  const auto is_blank = [&](PageId id) {
+    if (!layout.in_block(id) || layout.shard_of(id) != layout.shard_of(adopt.subject.page)) return false;
+    if (!planted("blank-page-granted-twice") && (table_.knows(id) || is_anothers(id, {}))) return false;
+    const auto version = keeper_.first_version(id, adopt.subject.generation);
+    return version && (*version == Version{} || planted("stored-page-granted-as-blank"));
+  };
+  PageRun run{adopt.subject.page, 0};
+  while (run.count < adopt.most && is_blank(run.end())) ++run.count;
+  msg::Regained blanks{adopt.subject, {}, msg::Regained::Kind::blank};
+  if (run.count > 0) blanks.versions.push_back({run.first, static_cast<std::uint32_t>(run.count)});
+  return blanks;
+}
+
 void Reloader::on(Peer from, const msg::Adopt& adopt, const Tenancy& /*tenancy*/) {
   if (links_.superseded(from)) return;
-  msg::Regained orphans = find_orphans(from, adopt);
+  msg::Regained orphans = adopt.blank ? find_blanks(adopt) : find_orphans(from, adopt);
   for (const VersionRun& run : orphans.versions)
     if (!planted("adopted-twice")) run.for_each([&](PageId id) { table_.note_first_handoff(id, from); });
   links_.send(from, std::move(orphans));
@@ -155,7 +165,9 @@ void Reloader::on(Peer from, const msg::Adopt& adopt, const Tenancy& /*tenancy*/
 
 void Reloader::on(const msg::Regained& answer) {
   using Kind = msg::Regained::Kind;
-  if (answer.kind == Kind::named || !adoption_ || adoption_->next != answer.subject.page) return;
+  if (answer.kind == Kind::named || answer.kind == Kind::blank || !adoption_ ||
+      adoption_->next != answer.subject.page)
+    return;
   std::uint64_t pages = 0;
   for (const VersionRun& run : answer.versions) run.for_each([&](PageId) { ++pages; });
   context_.counters.pages_adopted += pages;
@@ -172,11 +184,11 @@ void Reloader::on(const msg::Regained& answer) {
 
 void Reloader::go_on_loading() {
   const auto lacks = [&](PageId id) {
-    const Page* page = table_.find(id);
+    const Page* page = table_.peek(id);
     return page != nullptr && page->role() == Role::owner && !page->resident();
   };
   const auto awaited = [&](PageId id) {
-    const Page* page = table_.find(id);
+    const Page* page = table_.peek(id);
     return page != nullptr && page->activity && page->activity->demand.read;
   };
   while (!coming_.empty() && !awaited(coming_.front())) coming_.pop_front();
@@ -190,7 +202,8 @@ void Reloader::go_on_loading() {
     page.demand().read = true;
     // Each array's first stores would fault, and have the next array's strips fetched as a guess.
     const std::uint64_t unsaved = context_.counters.dirty_pages + context_.counters.debts + coming_.size();
-    if (page.copy_set.empty() && page.traffic().queue.empty() && unsaved <= most_opened(context_.settings))
+    // Beyond the limit, pages would be saved to make room for guesses.
+    if (page.copy_set.empty() && page.traffic().queue.empty() && unsaved <= context_.dirty_limit() / 4 * 3)
       page.demand().write = !planted("reloaded-pages-stay-shut");
     table_.wake(page);
     --left;

@@ -29,6 +29,8 @@ class Reloader {
   void note_load(PageId id);
   /// At the steward.
   void on(Peer from, const msg::Adopt& adopt, const Tenancy& tenancy);
+  /// The same: the run of never-written pages that nobody has come for.
+  [[nodiscard]] msg::Regained find_blanks(const msg::Adopt& adopt);
   void on(const msg::Regained& answer);
   /// Call it once a turn.
   void advance();

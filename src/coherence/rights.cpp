@@ -95,6 +95,13 @@ void Rights::note_debt() {
 
 void Rights::note_saved() { durability_ = Durability::saved; }
 
+void Rights::inherit(const Rights& record, std::uint64_t offset) {
+  INVARIANT(title_ == Title::none && record.title_ == Title::owner && record.resident() && !record.stashed(),
+            "pages shared a record that were not private");
+  *this = record;
+  if (dirty()) dirty_place_ += offset;
+}
+
 void Rights::check(bool has_copy_set) const {
   INVARIANT(title_ == Title::owner || (!dirty() && !has_copy_set), "a node kept an owner's duties");
   INVARIANT(role() != Role::none || !loaded(), "a node had bytes without a right to them");

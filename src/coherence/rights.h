@@ -96,6 +96,14 @@ class Rights {
   void note_debt();
   void note_saved();
 
+  /// The same in all but the place.
+  [[nodiscard]] bool alike(const Rights& other) const {
+    return title_ == other.title_ && mapping_ == other.mapping_ && stores_ == other.stores_ &&
+           durability_ == other.durability_;
+  }
+  /// For a new record of pages that had that one, from so many pages after its first.
+  void inherit(const Rights& record, std::uint64_t offset);
+
   /// What must hold between a page's steps. Within one, bytes and title may come or go in either order.
   void check(bool has_copy_set) const;
 

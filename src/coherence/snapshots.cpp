@@ -18,9 +18,9 @@ bool Snapshots::wanted() const { return context_.settings.tuning.reclaim && cont
 // Debts that are extents share their bytes with these. Gaps in the heap take about a quarter as much again.
 bool Snapshots::has_room(std::size_t bytes) const {
   const std::size_t pages = in_pages(bytes_ + bytes);
-  return pages + pages / 4 + debts_.lone_memory() <= context_.settings.dirty_limit &&
+  return pages + pages / 4 + debts_.lone_memory() <= context_.copies_limit() &&
          (planted("snapshots-beyond-the-limit") ||
-          pages + context_.counters.resident_pages <= context_.settings.resident_limit);
+          pages + context_.counters.resident_pages <= context_.resident_limit);
 }
 
 std::span<const Extent> Snapshots::extents_near(const Pages& pages, PageId page) const {
@@ -34,21 +34,21 @@ void Snapshots::keep(const Page& page) {
   const std::uint32_t interval = context_.interval(tenancies_.find(shard)->view);
   if (page.version.interval >= interval) return;
   if (const auto kept = kept_.find({shard, interval}); kept != kept_.end()) {
-    const auto is_it = [&](const ExtentPage& one) {
-      return one.page == page.id && one.version == page.version;
-    };
+    // The pages of a run have mostly been cut together.
     for (const Extent& extent : extents_near(kept->second, page.id)) {
-      if (std::ranges::any_of(extent.pages, is_it)) return;
+      const auto first = std::ranges::find(extent.pages, page.id, &ExtentPage::page);
+      if (first != extent.pages.end() && first->version == page.version) return;
     }
   }
 
   if (const auto run = packer_.pages(); !run.empty() && (stripe_of(run[0].page) != stripe_of(page.id) ||
                                                          context_.layout.shard_of(run[0].page) != shard))
     end_run();
-  if (!has_room(memory_of(packer_.pages().size() + 1, packer_.bytes() + page_size))) return;
+  if (!has_room(memory_of(packer_.pages().size() + page.count, packer_.bytes() + page.count * page_size)))
+    return;
   packing_for_ = interval;
-  packer_.add({page.id, page.version},
-              page.stashed() ? page.bytes.get() : &context_.ports.memory.bytes(page.id));
+  for (const PageId id : page.pages().pages())
+    packer_.add({id, page.version}, page.stashed() ? page.bytes.get() : &context_.ports.memory.bytes(id));
 }
 
 void Snapshots::end_run() {

@@ -5,8 +5,8 @@
 namespace fdsm {
 namespace {
 
-/// One a turn, so that its saves leave while the next is taken.
-constexpr std::size_t run_pages = 128;
+/// In one turn. Pages of many ranks can then be protected side by side.
+constexpr std::size_t pages_shut_at_once = 1 << 17;
 
 }  // namespace
 
@@ -14,9 +14,11 @@ void Sweep::begin(Pays pays) {
   early_saves_.note_cut(pays == Pays::all);
   cutting_ = true;
   if (planted("early-save-is-final")) {
-    for (const PageId id : to_reopen_) {
-      Page* page = table_.find(id);
-      if (page != nullptr && page->access() == Access::write) page->fingerprint = frames_.glance(*page);
+    for (const PageRun run : to_reopen_) {
+      for (const PageId id : run.pages()) {
+        Page* page = table_.find(id);
+        if (page != nullptr && page->access() == Access::write) page->fingerprint = frames_.glance(*page);
+      }
     }
   }
   line_up_dirty_pages(pays);
@@ -29,16 +31,24 @@ void Sweep::begin_early() {
 
 void Sweep::line_up_dirty_pages(Pays pays) {
   ahead_ = frames_.dirty_pages();
-  std::ranges::sort(ahead_, std::greater{});
+  std::ranges::sort(ahead_, std::greater{}, &PageRun::first);
+  open_ahead_ = ahead_.size();
   pays_ = pays;
 }
 
-Page* Sweep::undisturbed(PageId id) {
-  Page* page = table_.find(id);
-  if (page == nullptr || page->role() != Role::owner || !page->resident()) return nullptr;
-  if (page->activity || page->ready || page->leaving) return nullptr;
-  const Tenancy* tenancy = tenancies_.find(context_.layout.shard_of(id));
-  return tenancy != nullptr && tenancy->state == Tenancy::State::active && !tenancy->lapsed ? page : nullptr;
+bool Sweep::undisturbed(const Page& page) const {
+  if (page.role() != Role::owner || !page.resident() || page.activity || page.ready || page.leaving)
+    return false;
+  const Tenancy* tenancy = tenancies_.find(context_.layout.shard_of(page.id));
+  return tenancy != nullptr && tenancy->state == Tenancy::State::active && !tenancy->lapsed;
+}
+
+bool Sweep::takes(Page& page) {
+  if (!undisturbed(page) || !page.dirty() || frames_.wants_saving(page) || (!cutting_ && page.hints.pushed) ||
+      frames_.held(page))
+    return false;
+  table_.tidy(page);
+  return true;
 }
 
 bool Sweep::has_work() {
@@ -51,6 +61,13 @@ bool Sweep::has_work() {
   return (!ahead_.empty() || early_saves_.any_finished()) && frames_.has_memory_for_debt();
 }
 
+// The packed copies of all dirty pages need not fit in memory.
+Sweep::Pays Sweep::pays() const {
+  return cutting_ && debts_.memory() > std::max(context_.copies_limit(), context_.resident_limit / 2)
+             ? Pays::all
+             : pays_;
+}
+
 bool Sweep::advance() {
   if (cutting_ && !local_.frozen()) {
     cutting_ = false;
@@ -58,75 +75,69 @@ bool Sweep::advance() {
     reopen();
     return true;
   }
-  // Pages that others wait for may never leave any room.
-  if (!has_work() || (pays_ == Pays::all && saver_.room_for_debts() < run_pages / 2 && debts_.paying()))
-    return false;
-  if (std::exchange(took_run_, true)) {
+  if (!has_work() || (pays() == Pays::all && !cutter_.saves_have_room())) return false;
+  if (std::exchange(took_lot_, true)) {
     context_.wake_at(context_.now);
     return false;
   }
-  if (ahead_.empty()) std::ranges::reverse_copy(early_saves_.take_finished(), std::back_inserter(ahead_));
-  take_run();
+  if (cutting_ && ahead_.size() <= open_ahead_) shut_ahead();
+  take_lot();
   return true;
 }
 
-bool Sweep::pays_now() const {
-  return pays_ == Pays::all || (pays_ == Pays::what_fits && saver_.room_for_debts() > 0);
+void Sweep::shut(Page& page) {
+  if (page.access() != Access::write) return;
+  planted("early-save-leaves-page-open") && !cutting_ ? page.note_protected()
+                                                      : frames_.protect_in_passing(page);
+  to_reopen_.push_back(page.pages());
 }
 
-void Sweep::take_run() {
-  std::vector<Page*> run;
-  for (const PageId id : std::span{ahead_}.last(std::min(ahead_.size(), run_pages))) table_.warm(id);
-  for (; !ahead_.empty() && run.size() < run_pages; ahead_.pop_back()) {
-    Page* page = undisturbed(ahead_.back());
-    if (page == nullptr || !page->dirty() || frames_.wants_saving(*page) || frames_.held(*page)) continue;
-    if (!cutting_ && page->hints.pushed) continue;
-    run.push_back(page);
-    if (page->access() != Access::write) continue;
-    if (planted("early-save-leaves-page-open") && !cutting_)
-      page->note_protected();
-    else
-      frames_.protect_in_passing(*page);
-    to_reopen_.push_back(page->id);
+void Sweep::shut_ahead() {
+  open_ahead_ = ahead_.size();
+  for (std::size_t pages = 0; open_ahead_ > 0 && pages < pages_shut_at_once;
+       pages += ahead_[open_ahead_].count) {
+    table_.for_each_in(ahead_[--open_ahead_], [&](Page& page) {
+      if (takes(page)) shut(page);
+    });
   }
-  frames_.apply();
-  for (Page* page : run) take(*page);
-  close_extent();
 }
 
-void Sweep::take(Page& page) {
-  const auto home = [&](PageId id) {
-    return std::pair{planted("extent-across-shards") ? ShardId{} : context_.layout.shard_of(id),
-                     raw(id) / context_.settings.extent_pages};
+void Sweep::take_lot() {
+  std::vector<Page*> records;
+  std::size_t pages = 0;
+  const auto add = [&](PageRun run) {
+    pages += run.count;
+    table_.for_each_in(run, [&](Page& page) {
+      if (takes(page)) shut(*records.emplace_back(&page));
+    });
   };
-  if (!packer_.pages().empty() && home(packer_.pages()[0].page) != home(page.id)) close_extent();
-  if (const std::uint64_t place = page.dirty_place(); release_.pack(page, packer_)) {
-    place_ = std::min(place_, place);
-  } else if (pays_now()) {
-    debts_.pay_now(page);
+  const std::size_t lot = cutter_.lot();
+  if (ahead_.empty()) {
+    for (std::span<const PageRun> runs; pages < lot && !(runs = early_saves_.take_finished()).empty();)
+      std::ranges::for_each(runs, add);
   }
-  table_.tidy(page);
-}
-
-void Sweep::close_extent() {
-  if (packer_.pages().empty()) return;
-  Extent extent = packer_.take();
-  if (!cutting_) context_.counters.early_saves += extent.pages.size();
-  if (planted("early-save-joins-last-checkpoint") && !cutting_)
-    for (ExtentPage& page : extent.pages) page.version.interval = context_.era.checkpoint;
-  snapshots_.keep(extent);
-  debts_.incur(std::move(extent), std::exchange(place_, UINT64_MAX), pays_now());
+  for (; !ahead_.empty() && pages < lot; ahead_.pop_back()) add(ahead_.back());
+  frames_.apply();
+  std::ranges::sort(records, {}, &Page::id);
+  records.erase(std::ranges::unique(records).begin(), records.end());
+  cutter_.cut(records, pays(), [&](Extent& extent) {
+    if (!cutting_) context_.counters.early_saves += extent.pages.size();
+    if (planted("early-save-joins-last-checkpoint") && !cutting_)
+      for (ExtentPage& page : extent.pages) page.version.interval = context_.era.checkpoint;
+    frames_.snapshots().keep(extent);
+  });
 }
 
 void Sweep::reopen() {
-  std::vector<PageId> unshared;
-  std::ranges::sort(to_reopen_);
-  for (const PageId id : std::exchange(to_reopen_, {})) {
-    Page* page = undisturbed(id);
-    if (page == nullptr || page->access() != Access::read || !page->copy_set.empty()) continue;
-    if (!page->hints.rewritten || !local_.may_open(*page)) continue;
-    frames_.allow_writing(*page);
-    if (!page->hints.pushed) unshared.push_back(id);
+  std::vector<PageRun> unshared;
+  std::ranges::sort(to_reopen_, {}, &PageRun::first);
+  for (const PageRun run : std::exchange(to_reopen_, {})) {
+    table_.for_each_in(run, [&](Page& page) {
+      if (!undisturbed(page) || page.access() != Access::read || !page.copy_set.empty()) return;
+      if (!page.hints.rewritten || !local_.may_open(page)) return;
+      frames_.allow_writing(page);
+      if (!page.hints.pushed) unshared.push_back(page.pages());
+    });
   }
   frames_.apply();
   early_saves_.note_thaw(unshared);

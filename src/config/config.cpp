@@ -138,6 +138,7 @@ Settings ClusterConfig::core_settings(NodeId self) const {
   settings.tuning = tuning;
   settings.resident_limit =
       (memory_limit != 0 ? memory_limit : default_memory_limit(*this, self)) / page_size;
+  settings.shares_memory = memory_limit == 0;
   settings.dirty_limit = std::min(settings.dirty_limit, settings.resident_limit / 2);
   return settings;
 }

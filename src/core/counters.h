@@ -43,7 +43,10 @@ namespace fdsm {
   X(versions_written_off, "Dirty pages and debts of an ended attempt that a restore left unsaved") \
   X(saves, "Page versions saved")                                                                  \
   X(pages_in_extents, "Page versions packed straight from the block, in runs")                     \
-  X(early_saves, "Those of them packed ahead of their checkpoint")                                 \
+  X(pages_in_private_runs, "Pages now that share one record with their neighbours")                \
+  X(runs_dissolved, "Such records that were split into their pages")                               \
+  X(blank_pages_taken, "Never-written pages taken by the extent, ahead of a rank's stores")        \
+  X(early_saves, "Page versions packed ahead of their checkpoint")                                 \
   X(early_saves_wasted, "Pages that changed again between an early save and its checkpoint")       \
   X(bulk_waits, "Times that background saves waited for a lull in other messages")                 \
   X(saves_hedged, "Saves also sent to the other keepers")                                          \
@@ -59,6 +62,7 @@ namespace fdsm {
   X(joint_resets, "Those of them that took up a replacement cut short")                            \
   X(resets_skipped, "Restores that needed no reset of a shard, as its steward")                    \
   X(recalls, "Tenancies given up for a reset")                                                     \
+  X(recalls_postponed, "Those of them that waited for their turn, behind other shards' pages")     \
   X(lists_sent, "Lists of shards sent as a keeper, to readers that do not register")               \
   X(listed_recalls, "Tenancies given up because their shards left such a list")                    \
   X(rests, "Idle shards whose leases this node let run out")                                       \

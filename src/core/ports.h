@@ -2,6 +2,7 @@
 // may block for long, or call back into the engine before it returns.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -57,6 +58,12 @@ class Memory {
   virtual ~Memory() = default;
   /// Starts to hold pages that are not held. Wakes the threads that the access satisfies.
   virtual void install(std::span<const Frame> frames) = 0;
+  /// The same for pages of zeros, lent and writable, which that process is about to fill.
+  virtual void install_blank(ProcessId /*process*/, PageRun run) {
+    std::vector<Frame> frames;
+    for (const PageId page : run.pages()) frames.push_back({page, nullptr, Access::write, true});
+    install(frames);
+  }
   /// Raises the access to held pages, and wakes the threads that it satisfies.
   virtual void allow(std::span<const PageId> pages, Access access) = 0;
   /// Lowers writable pages to read access.
@@ -94,6 +101,14 @@ class Memory {
   virtual void update(PageId page, const SharedBytes& bytes) = 0;
   /// A held page's bytes. Stores may race with the reader if the page is writable.
   [[nodiscard]] virtual const PageBytes& bytes(PageId page) = 0;
+  /// How many threads of this machine can run at once.
+  [[nodiscard]] virtual std::size_t cores() const { return 1; }
+  /// Calls `work(task, thread)` for each of so many tasks, in any order and on up to so many threads, and
+  /// returns when all are done. They may call bytes(), and nothing else of any port.
+  virtual void share_out(std::size_t tasks, std::size_t /*threads*/,
+                         const std::function<void(std::size_t, std::size_t)>& work) {
+    for (std::size_t task = tasks; task > 0; --task) work(task - 1, 0);
+  }
   /// The bytes are saved, so explicit reads may use them without asking the core, up to the deadline.
   /// True of a page installed for reading and not lent; false from write access or mark_lent until this call,
   /// which wakes the threads that wait because the page was lent.

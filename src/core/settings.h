@@ -53,7 +53,16 @@ struct Settings {
   Duration replace_after = std::chrono::seconds{10};
   /// The most pages that this node holds in memory as copies or as their owner.
   std::uint64_t resident_limit = std::uint64_t{1} << 20;
+  /// That is an even share of its machine's memory, so the nodes with ranks may take most of the others' too.
+  bool shares_memory = false;
+  /// The most that may have unsaved stores. Any sync on this node may have to wait for them all.
   std::uint64_t dirty_limit = std::uint64_t{1} << 16;
+  /// While a job that restores runs, only its ranks can store, and the limit then follows the memory.
+  bool ranks_dirty_memory = true;
+  /// A node gives up shards with about so many of its pages at a time, unless an outsider waits for one.
+  std::uint64_t pages_in_recalls = std::uint64_t{1} << 15;
+  /// A rank that has filled so many never-written pages in a row gets the next ones by the extent.
+  std::uint64_t least_fill = 8;
   /// A checkpoint's extent lies within so many aligned pages.
   std::uint64_t extent_pages = 64;
   /// Early saves follow any checkpoint, with no trial. They then begin sooner, but each may be wasted, so it

@@ -66,7 +66,7 @@ Learner* Exchange::learner_of(ProcessId process) {
 }
 
 void Exchange::wanted(ProcessId process, PageId id, Access access) {
-  Page* const page = coherence_.find(id);
+  Page* const page = coherence_.table().peek(id);
   if (access == Access::write || (page != nullptr && page->role() == Role::owner)) {
     if (page != nullptr && access == Access::write &&
         (page->role() != Role::owner || !page->copy_set.empty()))
@@ -134,7 +134,8 @@ void Exchange::declare(ProcessId process, const call::Declare& declared) {
 
 bool Exchange::handles(PageId page) const {
   if (members_.empty()) return false;
-  if (const Page* const entry = coherence_.find(page); entry != nullptr && entry->role() == Role::owner)
+  if (const Page* const entry = coherence_.table().peek(page);
+      entry != nullptr && entry->role() == Role::owner)
     return entry->hints.pushed;
   return std::ranges::any_of(members_,
                              [&](const auto& entry) { return entry.second.learner->plans_for(page); });

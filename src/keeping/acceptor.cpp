@@ -106,7 +106,9 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
   const bool remind = now >= kept.next_vacate;
   if (remind) kept.next_vacate = now + context_.timing.resend + context_.grace / 4;
   const bool gathers = kept.gathering && kept.steward == context_.self;
-  const Duration idle = now - std::max(kept.promised_at, kept.saved_at);
+  const Time began = std::max(kept.promised_at, kept.postponed_at);
+  const Duration idle = now - std::max(began, kept.saved_at);
+  const bool awaited = now < kept.awaited_until && !planted("awaited-recall-waits-its-turn");
 
   // If that loss has ended the tenant's attempt, the next one's restore would only wait for its saves.
   const bool restores = kept.wanted.number > kept.served.rewind.number || context_.behind(kept.served) ||
@@ -117,7 +119,7 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
     if (links_.suspect(node)) return now - kept.promised_at > context_.timing.tick + context_.grace;
     const Duration limit =
         lease + (planted("recall-convicts") ? Duration{} : links_.patience(node, kept.promised_at));
-    return idle > limit || now - kept.promised_at > std::max(limit, recall_cap * lease);
+    return idle > limit || now - began > std::max(limit, recall_cap * lease);
   };
   bool drained = counts(id) || outlived_predecessors();
   if (!subscribers_.recall(id, too_slow) && !planted("subscribers-not-awaited")) drained = false;
@@ -129,13 +131,30 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
     expects_more = expects_more || !links_.fading(tenant);
     if (remind)
       links_.post(tenant.node,
-                  msg::Vacate{id, kept.served, {tenant, registration.number}, gathers, restores});
+                  msg::Vacate{id, kept.served, {tenant, registration.number}, gathers, restores, awaited});
     if (too_slow(tenant.node)) links_.close_session(tenant, registration.session);
   }
   if (gathers && (remind || !expects_more)) pass_on_releases(id, kept, !expects_more);
   if (!drained) return;
   kept.drained = true;
   answer_recall(id, kept, kept.steward.node, kept.promised, false);
+}
+
+void Keeper::on(Peer /*from*/, const msg::Postponed& postponed) {
+  KeptShard* kept = find(postponed.shard);
+  if (kept != nullptr && kept->recalling() && postponed.generation == kept->served.generation &&
+      !planted("postponed-recall-convicts"))
+    kept->postponed_at = context_.now;
+}
+
+void Keeper::on(Peer /*from*/, const msg::Expedite& expedite) {
+  KeptShard* kept = find(expedite.shard);
+  if (kept == nullptr) return;
+  const Time until = context_.now + context_.timing.interest + context_.grace;
+  const bool news = std::exchange(kept->awaited_until, until) <= context_.now;
+  if (!news || !keeping_ || !kept->recalling() || kept->postponed_at < kept->promised_at) return;
+  kept->next_vacate = Time{};
+  drain(expedite.shard, *kept);
 }
 
 // Five keepers that each recall hundreds of tenants from each of hundreds of shards fill the network for

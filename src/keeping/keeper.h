@@ -57,6 +57,8 @@ struct KeptShard {
   Time next_vacate{};
   bool gathering = false;  ///< The steward has yet to pass on the last releases.
   Time saved_at{};
+  Time postponed_at{};   ///< A tenant last said that the shard waits for its turn.
+  Time awaited_until{};  ///< By a request from outside the job.
   bool drained = false;
 
   View served;  ///< The generation that `tenants` belong to.
@@ -90,6 +92,8 @@ class Keeper {
   void on(Peer from, const msg::SavedElsewhere& saved);
   void on(Peer from, const msg::Fetch& fetch);
   void on(Peer from, const msg::Recall& recall);
+  void on(Peer from, const msg::Postponed& postponed);
+  void on(Peer from, const msg::Expedite& expedite);
   void on(Peer from, const msg::Released& released);
   void on(Peer from, const msg::Seal& seal);
   void on(Peer from, const msg::Mend& mend);

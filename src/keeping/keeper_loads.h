@@ -43,9 +43,10 @@ class KeeperLoads {
   /// Every other save, and every reset, waits behind the disks' queues. So those grow only while they drain
   /// quickly, and shrink twice as fast.
   void finished_nearby(std::size_t pages, Duration wait) {
-    prompt_pages_ = wait < context_.lease_over(20)
-                        ? std::min(prompt_pages_ + pages, most_windows * widest_window - 1)
-                        : prompt_pages_ - std::min(prompt_pages_, 2 * pages);
+    prompt_pages_ =
+        wait < context_.lease_over(20)
+            ? std::min(prompt_pages_ + pages, most_windows * context_.ranks_here * widest_window - 1)
+            : prompt_pages_ - std::min(prompt_pages_, 2 * pages);
   }
   /// How many windows of debts may be under way in a cluster on one machine.
   [[nodiscard]] std::size_t windows_for_debts() const { return 1 + prompt_pages_ / widest_window; }
@@ -77,7 +78,7 @@ class KeeperLoads {
   static constexpr Duration time_a_save = std::chrono::microseconds{24};
   static constexpr std::size_t narrowest_window = 112;
   static constexpr std::size_t widest_window = 768;
-  static constexpr std::size_t most_windows = 4;
+  static constexpr std::size_t most_windows = 4;  ///< For each rank.
   static constexpr std::size_t nearby_bytes = 1792 << 10;
 
   struct Machine {

@@ -315,13 +315,23 @@ void Tenancies::on(Peer from, const msg::Vacate& vacate) {
     return links_.post(from.node, msg::Release{vacate.shard, vacate.view.generation, vacate.tenant.number});
   }
   if (tenancy->view.generation < vacate.view.generation) return directory_.learn(vacate.shard, vacate.view);
-  if (tenancy->state == State::active) ++context_.counters.recalls;
   tenancy->recalled_at = std::min(tenancy->recalled_at, context_.now);
   tenancy->gatherer = vacate.gathers ? std::optional{from.node} : std::nullopt;
   if (vacate.restores && !std::exchange(tenancy->restoring, true) && tenancy->state == State::vacating) {
     for (Occupant* occupant : occupants_) occupant->withdraw(vacate.shard);
   }
+  if (postpones(vacate.shard, *tenancy, vacate.awaited))
+    return links_.post(from.node, msg::Postponed{vacate.shard, vacate.view.generation});
+  if (tenancy->state == State::active) ++context_.counters.recalls;
   this->vacate(vacate.shard);
+}
+
+// Outsiders name the shards that they wait for only while such a job holds the block. Launchers do not, and
+// need the first shard, which has the job record.
+bool Tenancies::postpones(ShardId shard, const Tenancy& tenancy, bool awaited) {
+  return tenancy.state == State::active && !tenancy.lapsed && !awaited && shard != ShardId{0} &&
+         context_.era.exclusive % 2 == 1 && !planted("recalls-all-at-once") &&
+         !recall_line_.lets_through(shard, holdings(shard).pages);
 }
 
 void Tenancies::on(Peer from, const msg::Leave& leave) {
@@ -340,6 +350,7 @@ void Tenancies::vacate(ShardId shard) {
   tenancy->state = State::vacating;
   calm_until_[raw(shard)] = Time{};
   vacating_.insert(shard);
+  recall_line_.begin(shard, holdings(shard).pages);
   for (Occupant* occupant : occupants_) occupant->withdraw(shard);
 }
 
@@ -378,6 +389,7 @@ bool Tenancies::advance() {
     }
     worked = true;
     vacating_.erase(shard);
+    recall_line_.end(shard);
     Tenancy& tenancy = *tenancies_[raw(shard)];
     tenancy.state = State::released;
     if (tenancy.listed) subscriptions_.release(shard, tenancy.view.seats);
@@ -388,6 +400,10 @@ bool Tenancies::advance() {
     } else {
       end(shard);
     }
+  }
+  for (; const auto shard = recall_line_.next(); worked = true) {
+    ++context_.counters.recalls;
+    vacate(*shard);
   }
   subscriptions_.advance();
   return worked;
@@ -425,6 +441,7 @@ void Tenancies::end(ShardId shard) {
   calm_until_[raw(shard)] = Time{};
   shards_.erase(shard);
   vacating_.erase(shard);
+  recall_line_.end(shard);
   for (Occupant* occupant : occupants_) occupant->forfeit(shard);
   const Occupant::Holdings left = holdings(shard);
   INVARIANT(!left.visible && !left.unsaved, "pages or saves outlasted their tenancy");
@@ -435,7 +452,8 @@ Occupant::Holdings Tenancies::holdings(ShardId shard) const {
   Occupant::Holdings all;
   for (const Occupant* occupant : occupants_) {
     const Occupant::Holdings some = occupant->holdings(shard);
-    all = {all.anything || some.anything, all.visible || some.visible, all.unsaved || some.unsaved};
+    all = {all.anything || some.anything, all.visible || some.visible, all.unsaved || some.unsaved,
+           all.pages + some.pages};
   }
   return all;
 }
@@ -475,8 +493,14 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
     context_.learn({.ended = attempt_});
 
   // A short lapse only stops programs. After that the shard's pages are hidden, so that they can go on.
-  const bool lapsed = tenancy.expiry + context_.lease_over(6) + context_.grace < now;
-  if (lapsed && !tenancy.lapsed) ++context_.counters.lapses;
+  // To hide gigabytes in one turn would keep the node from hearing that its leases have been renewed.
+  const bool lapsed = tenancy.expiry + context_.lease_over(6) + context_.grace < now &&
+                      (tenancy.lapsed || lapsed_pages_ < context_.settings.pages_in_recalls);
+  if (lapsed && !tenancy.lapsed) {
+    ++context_.counters.lapses;
+    lapsed_pages_ += holdings(shard).pages;
+    if (tenancy.state == State::vacating) recall_line_.end(shard);
+  }
   tenancy.lapsed = lapsed;
   if (lapsed && holdings(shard).visible) {
     for (Occupant* occupant : occupants_) occupant->withdraw(shard);
@@ -493,7 +517,7 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
 }
 
 void Tenancies::tick() {
-  hidden_pages_ = 0;
+  hidden_pages_ = lapsed_pages_ = 0;
   if (context_.now >= next_count_) {
     next_count_ = context_.now + context_.timing.heartbeat;
     readers_ = static_cast<std::size_t>(

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "keeping/finder.h"
+#include "keeping/recall_line.h"
 #include "keeping/seating.h"
 #include "keeping/subscriptions.h"
 #include "link/links.h"
@@ -60,8 +61,9 @@ class Occupant {
  public:
   struct Holdings {
     bool anything = false;
-    bool visible = false;  ///< Programs can use some of it without asking.
-    bool unsaved = false;  ///< Or it needs another moment before it can release.
+    bool visible = false;   ///< Programs can use some of it without asking.
+    bool unsaved = false;   ///< Or it needs another moment before it can release.
+    std::size_t pages = 0;  ///< In memory. To withdraw them takes time in proportion.
   };
   virtual ~Occupant() = default;
   [[nodiscard]] virtual Holdings holdings(ShardId shard) const = 0;
@@ -135,6 +137,8 @@ class Tenancies {
   void watch(ShardId shard, Tenancy& tenancy);
   /// A recall is waiting for saves that cannot reach three keepers.
   [[nodiscard]] bool holds_up_recall(const Tenancy& tenancy) const;
+  /// True if the recall has to wait for its turn.
+  bool postpones(ShardId shard, const Tenancy& tenancy, bool awaited);
   void give_up(ShardId shard, Tenancy& tenancy);
   void tell_released(ShardId shard, Tenancy& tenancy);
   void end(ShardId shard);
@@ -147,6 +151,7 @@ class Tenancies {
   Finder& finder_;
   SeatSeeker seat_seeker_{context_, directory_};
   Subscriptions subscriptions_{context_, links_};
+  RecallLine recall_line_{context_};
   std::vector<Occupant*> occupants_;
   std::vector<std::unique_ptr<Tenancy>> tenancies_;
   /// By shard. A node may have thousands of tenancies, so ticks pass over those with a long lease until then.
@@ -164,6 +169,7 @@ class Tenancies {
   Time next_count_{};
   Time roams_until_{};
   std::uint64_t hidden_pages_ = 0;  ///< By the rests of this tick.
+  std::uint64_t lapsed_pages_ = 0;  ///< And by its lapses.
   std::uint32_t attempt_ = 0;
   Time ranks_since_{};  ///< Every batch from then on has named that attempt.
   Time deadline_{};

@@ -21,6 +21,7 @@ void PageTables::remove(Processes process) {
   if (process == all_others) return;
   taken_ &= ~process;
   std::erase_if(asked_, [&](const Asked& asked) { return asked.process == process; });
+  erase_if(stripes_, [&](auto& stripe) { return (stripe.second &= ~process) == 0; });
   erase_if(pages_, [&](auto& page) {
     page.second.users &= ~process;
     page.second.former &= ~process;
@@ -28,15 +29,58 @@ void PageTables::remove(Processes process) {
   });
 }
 
+void PageTables::for_each_stripe(PageRun run, auto visit) {
+  for (std::uint64_t stripe = raw(run.first) / stripe_pages; stripe * stripe_pages < raw(run.end()); ++stripe)
+    visit(run.within({PageId{stripe * stripe_pages}, stripe_pages}), stripe);
+}
+
+void PageTables::split(std::uint64_t stripe) {
+  const auto whole = stripes_.find(stripe);
+  if (whole == stripes_.end()) return;
+  for (const PageId page : PageRun{PageId{stripe * stripe_pages}, stripe_pages}.pages())
+    pages_[page] = {.mapped = whole->second, .mapped_at = clock_};
+  stripes_.erase(whole);
+}
+
 void PageTables::mapping(Processes process, PageRun run) {
-  for (std::uint64_t i = 0; i < run.count; ++i) {
-    Entry& entry = pages_[PageId{raw(run.first) + i}];
-    entry.mapped |= process;
-    entry.mapped_at = clock_;
-  }
+  for_each_stripe(run, [&](PageRun part, std::uint64_t stripe) {
+    const auto whole = stripes_.find(stripe);
+    if (whole != stripes_.end() && (whole->second & process) == process) return;
+    if (part.count == stripe_pages &&
+        (whole != stripes_.end() ||
+         std::ranges::none_of(part.pages(), [&](PageId page) { return pages_.contains(page); })))
+      return void(stripes_[stripe] |= process);
+    split(stripe);
+    for (const PageId page : part.pages()) {
+      Entry& entry = pages_[page];
+      entry.mapped |= process;
+      entry.mapped_at = clock_;
+    }
+  });
+}
+
+PageTables::Processes PageTables::mapped_in(PageRun run) {
+  Processes all = 0;
+  for_each_stripe(run, [&](PageRun part, std::uint64_t stripe) {
+    if (const auto whole = stripes_.find(stripe); whole != stripes_.end()) return void(all |= whole->second);
+    const Processes first = mapped(part.first);
+    bool alike = part.count == stripe_pages && first != 0;
+    for (const PageId page : part.pages()) {
+      const Entry entry = find(page);
+      all |= entry.mapped;
+      alike = alike && entry.mapped == first && entry.former == 0 && entry.users == 0;
+    }
+    if (!alike) return;
+    for (const PageId page : part.pages()) pages_.erase(page);
+    stripes_.emplace(stripe, first);
+  });
+  return all;
 }
 
 void PageTables::punched(PageRun run) {
+  for_each_stripe(run, [&](PageRun part, std::uint64_t stripe) {
+    part.count == stripe_pages ? void(stripes_.erase(stripe)) : split(stripe);
+  });
   for (std::uint64_t i = 0; i < run.count; ++i) {
     const auto page = pages_.find(PageId{raw(run.first) + i});
     if (page == pages_.end()) continue;
@@ -49,6 +93,7 @@ void PageTables::punched(PageRun run) {
 void PageTables::ask_to_unmap(Processes process, std::span<const PageId> pages, bool at_unlock) {
   const auto asked = std::ranges::find(asked_, process, &Asked::process);
   if (asked == asked_.end()) return;
+  for (const PageId page : pages) split(raw(page) / stripe_pages);
   ++clock_;
   for (std::size_t next = 0; next < pages.size() && asked->open.size() < Unmaps::capacity;) {
     PageRun run{pages[next], 0};
@@ -94,19 +139,19 @@ bool PageTables::unmapping(Processes process) const {
   return asked != asked_.end() && asked->unmaps->under_way.load(std::memory_order_acquire);
 }
 
-PageTables::Processes PageTables::mapped(PageId page) const {
-  const auto found = pages_.find(page);
-  return found != pages_.end() ? found->second.mapped : 0;
+PageTables::Entry PageTables::find(PageId page) const {
+  if (const auto found = pages_.find(page); found != pages_.end()) return found->second;
+  const auto whole = stripes_.find(raw(page) / stripe_pages);
+  return {.mapped = whole != stripes_.end() ? whole->second : 0};
 }
+
+PageTables::Processes PageTables::mapped(PageId page) const { return find(page).mapped; }
 
 PageTables::Processes PageTables::seen_by(PageId page) const {
-  const auto found = pages_.find(page);
-  return found != pages_.end() ? found->second.mapped | found->second.former : 0;
+  const Entry entry = find(page);
+  return entry.mapped | entry.former;
 }
 
-PageTables::Processes PageTables::users(PageId page) const {
-  const auto found = pages_.find(page);
-  return found != pages_.end() ? found->second.users : 0;
-}
+PageTables::Processes PageTables::users(PageId page) const { return find(page).users; }
 
 }  // namespace fdsm

@@ -37,6 +37,8 @@ class PageTables {
 
   [[nodiscard]] bool unmapping(Processes process) const;
   [[nodiscard]] Processes mapped(PageId page) const;
+  /// Those that may have any of its pages. Whole stripes that are mapped alike get one entry on the way.
+  [[nodiscard]] Processes mapped_in(PageRun run);
   /// Also those that have had it mapped, since it came into the file.
   [[nodiscard]] Processes seen_by(PageId page) const;
   /// Those that will want the page mapped whenever it arrives. None unless it comes and goes in step.
@@ -60,7 +62,17 @@ class PageTables {
     std::deque<Ask> open;
   };
 
+  static constexpr std::uint64_t stripe_pages = 64;
+
+  /// Calls `visit(part, stripe)` for the run's part in each stripe.
+  static void for_each_stripe(PageRun run, auto visit);
+  /// Gives the pages of that stripe entries of their own, if they have shared one.
+  void split(std::uint64_t stripe);
+  [[nodiscard]] Entry find(PageId page) const;
+
   boost::unordered_flat_map<PageId, Entry> pages_;
+  /// The stripes whose pages these processes have all mapped, and of which no more is to be said.
+  boost::unordered_flat_map<std::uint64_t, Processes> stripes_;
   std::vector<Asked> asked_;
   Processes taken_ = 0;
   std::uint64_t clock_ = 0;

@@ -1,4 +1,4 @@
-add_executable(paging_tests encoding_test.cpp faulter_test.cpp kernel_test.cpp process_handle_test.cpp
+add_executable(paging_tests encoding_test.cpp crew_test.cpp faulter_test.cpp kernel_test.cpp page_tables_test.cpp process_handle_test.cpp
                shared_pages_test.cpp userfault_test.cpp)
 target_link_libraries(paging_tests PRIVATE fdsm_paging Threads::Threads GTest::gtest_main)
 add_test(NAME paging COMMAND paging_tests)

@@ -85,8 +85,10 @@ TEST(EarlySaves, PagesTakenWhileTheLastCheckpointIsSavedAreNotInThatOne) {
 }
 
 TEST(EarlySaves, PageThatFindsNoMemoryForItsDebtIsSavedBeforeItIsLent) {
-  FieldStory story{
-      Settings{.block_pages = FieldStory::field, .founders = 9, .dirty_limit = FieldStory::field}};
+  FieldStory story{Settings{.block_pages = FieldStory::field,
+                            .founders = 9,
+                            .dirty_limit = FieldStory::field,
+                            .ranks_dirty_memory = false}};
   ASSERT_EQ(story.resume(), 0U);
   story.rewrite(100);
   for (std::uint64_t page = 0; page < FieldStory::field; ++page)

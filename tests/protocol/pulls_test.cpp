@@ -10,6 +10,7 @@ class Pulls : public testing::Test {
   static Settings settings() {
     Settings chosen{.block_pages = 16, .founders = 9};
     chosen.dirty_limit = 2;
+    chosen.ranks_dirty_memory = false;
     return chosen;
   }
 

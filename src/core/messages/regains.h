@@ -15,11 +15,12 @@ struct Regain {
 struct Adopt {
   Subject subject;
   std::uint64_t most = 0;
+  bool blank = false;  ///< The never-written ones instead, up to the first that is not.
 };
 
 /// A grant of each of these pages, in epoch one, with no bytes, receipts, readers or queue.
 struct Regained {
-  enum class Kind : std::uint8_t { named, adopted, adopted_to_the_end };
+  enum class Kind : std::uint8_t { named, adopted, adopted_to_the_end, blank };
   Subject subject;
   std::vector<VersionRun> versions;
   Kind kind = Kind::named;

@@ -77,6 +77,18 @@ struct Vacate {
   Tenant tenant;
   bool gathers = false;   ///< The sender will tell the other keepers of the release.
   bool restores = false;  ///< The block is to go back to its checkpoint, or a writer was lost.
+  bool awaited = false;   ///< A request from outside the job waits for the shard.
+};
+
+/// The answer to a Vacate that is not awaited: the tenant is giving up other shards first.
+struct Postponed {
+  ShardId shard{};
+  Generation generation{};
+};
+
+/// A request from outside the job is late, and needs that shard.
+struct Expedite {
+  ShardId shard{};
 };
 
 /// The tenant has saved everything and holds nothing. From a writer, it also calls for a reset.
@@ -126,8 +138,9 @@ struct Urged {
   Duration lasts{};
 };
 
-using Tenancies = boost::mp11::mp_list<Register, Registered, Opened, Vacate, Release, Evict, Evicted,
-                                       Unreachable, Urged, Subscribe, Listing, Leave, Left>;
+using Tenancies =
+    boost::mp11::mp_list<Register, Registered, Opened, Vacate, Release, Evict, Evicted, Unreachable, Urged,
+                         Subscribe, Listing, Leave, Left, Postponed, Expedite>;
 
 }  // namespace msg
 }  // namespace fdsm

@@ -33,13 +33,16 @@ std::string Tally::describe(const job::NodeSet& nodes) const {
     for (std::size_t k = 0; k < names.size(); ++k)
       total.counts[k] += now.counts[k] - std::min(start.counts[k], now.counts[k]);
   }
-  const auto [faults, wait_ns, fetched, saves] = total.counts;
+  const auto [faults, wait_ns, fetched, saves, dropped] = total.counts;
   const std::string waits = faults == 0
                                 ? ""
                                 : fmt::format(" (mean wait {:.0f} us)", static_cast<double>(wait_ns) / 1e3 /
                                                                             static_cast<double>(faults));
-  return fmt::format("{}{}, {} fetched, {}", counted(faults, "fault"), waits, counted(fetched, "page"),
-                     counted(saves, "save"));
+  const std::string drops = dropped == 0 ? ""
+                                         : fmt::format(", {} dropped for want of memory (raise --memory)",
+                                                       counted(dropped, "page"));
+  return fmt::format("{}{}, {} fetched, {}{}", counted(faults, "fault"), waits, counted(fetched, "page"),
+                     counted(saves, "save"), drops);
 }
 
 }  // namespace fdsm::launch

@@ -18,8 +18,8 @@ class Tally {
   [[nodiscard]] std::string describe(const job::NodeSet& nodes) const;
 
  private:
-  static constexpr auto names =
-      std::to_array<std::string_view>({"demand_faults", "wait_ns", "pages_fetched", "saves"});
+  static constexpr auto names = std::to_array<std::string_view>(
+      {"demand_faults", "wait_ns", "pages_fetched", "saves", "pages_dropped"});
   struct Reading {
     int pid = 0;
     std::array<std::uint64_t, names.size()> counts{};
