@@ -18,6 +18,12 @@ libstdc++ has no list of its file buffers.
 They have no lock, so one that holds output beside another thread is refused, as other such buffers are.
 A static libstdc++ calls itself with no table between, and clang may inline libc++'s buffer. Neither can be seen, and that stays open.
 
+| For those | Why not |
+| --- | --- |
+| Refuse | A static `std::ofstream` that holds a line has called only `fopen64`, as has a C program with an empty `FILE`, and one that ends each line with `std::endl` is sound too. The line is in memory that no call names |
+| Find the buffer in the registers at `fopen` | Argued. It serves until the stream is moved, and an inlined libc++ has no register for a global stream |
+| `--wrap` in the link flags, as for libatomic | Argued. The wrapper needs the program's own copy of the function, so it must be linked into each program, in C too. A bare `-lfdsm` and libc++ would stay unseen |
+
 ## Python
 
 The search that served kept files now serves every regular file that is open for writing. It runs only if there is one.

@@ -19,6 +19,14 @@ The first keeper of an attempt is noted in `.NAME.fdsm-host`, under a lock of th
 they are known to promise, so a new one is refused. A local disk counts as shared where the kernel's NFS server runs.
 That Lustre, GPFS and GFS2 append at the true end was not tried.
 
+Under a prefix no rank names its files, and only those that were open at a checkpoint were checked.
+
+| Option | Outcome |
+| --- | --- |
+| Lock the file from each opening to its close, or refuse only openings that overlap | Argued. It costs two calls to the server at each opening, and on NFS such a lock shuts out the program's own `flock` |
+| Check within the `open` | Logs are opened in signal handlers, where the cluster's lock cannot be taken |
+| **List the openings, and check them at the next checkpoint** | Chosen. No checkpoint saves a spoilt log. Each name is checked once, and nothing is listed where appends are safe. Appends after the last checkpoint stay unseen |
+
 ## The undo file after a power cut
 
 The check that a file is "as its writer left it" compared lengths, times and samples of the last writes. After a power cut

@@ -15,7 +15,7 @@ These are the 25 rows that the README had at 0e5d7afe, and those found since. A 
 | `wrapper-hides-missing-program` | Fixed: the run fails |
 | A killed load's checkpoint; five neighbours after one loss | Fixed; see [the spread](../spread-in-the-list.md) |
 | Units of other Fortran compilers; `std::ofstream` and Python files that are not kept | Fixed by [flushing](../flushing-unnamed-streams.md), or refused beside other threads |
-| A shared log on NFS | Refused for `fdsm_keep_file`. Under a prefix it is refused only if it is open at a checkpoint, and that has no test |
+| A shared log on NFS | Refused for `fdsm_keep_file`. Under a prefix it is refused at the next checkpoint |
 | A NetCDF-4 file after a power cut; a lost host's HDF5 lock | [Fixed](../output-of-lost-hosts.md), against mocks and not real NFS |
 | A rebuilt linked library; another kind of processor | [Refused](../a-restart-runs-the-same-build.md), or the job keeps off that host |
 | `hdf5-worker-leaves-it-open` | Refused: `_exit` runs no handler of HDF5's, so it leaves the undo file, and the next checkpoint finds that abandoned |
@@ -35,11 +35,7 @@ These are the 25 rows that the README had at 0e5d7afe, and those found since. A 
 | `unseen-input-changes` | [Nothing tells a wrapper's read from a stranger's](../inputs-before-every-attempt.md#what-is-left), or a switch from an output | Files that appear, and jobs under `join`, are compared |
 | `unseen-library-changes` | [An installation in a restart's first moments](../a-restart-runs-the-same-build.md#modules) looks like the job's own compiler | Every other module is compared |
 | `pinned-buffer` | Nothing sees a raw call or a static MPI | A shared MPI's calls [go through a copy or are refused](../closing-pins.md) |
+| `emulated-atomics` | [An exact check](../bugs/library/emulated-atomics.md) cost 35 to 53 ms a use on an 8 MB tile | Refused at once if a register has the address, and else before the site's uses double |
+| `unseen-stream-loses-lines` | [Such a stream makes the calls of a sound program](../flushing-unnamed-streams.md#c) | Nothing. The README names what to use |
+| `last-appends-collide` | [No checkpoint follows](../output-of-lost-hosts.md#appends) | No checkpoint saves such a log |
 | `exec-loses-family` | Nothing sees a raw `exec`, and [no mark outlasts a process that clears it](../exec-confirms.md) | Every `exec` through libc confirms |
-
-## Narrowed, with a design left to try
-
-| row | what is left | to try |
-| --- | --- | --- |
-| `emulated-atomics` | A site that turns from private data to the block, until its uses double | An exact check, which cost 35 to 53 ms a use on an 8 MB tile |
-| `unseen-stream-loses-lines` | libc++, and a static libstdc++ | Refuse where the streams cannot be found |

@@ -223,13 +223,23 @@ class BlockObjects(UserTest):
     def test_also_in_a_child_of_fork(self):
         self.assertRaisesRegex(AssertionError, "emulates with a lock", self.job, LATER, 0, 1, "child")
 
-    def test_and_at_once(self):
-        program = c_program(self.folder, LATER, "-fopenmp")
+    def is_refused_at_once(self, source, *options):
+        program = c_program(self.folder, source, "-fopenmp", *options)
         # A save may protect the page at any time.
         outputs = [attempt(FDSM, "run", "-n", 1, "--size", "16M", "--", program, 2, 1, cwd=self.folder)[1]
                    for _ in range(3)]
+        return all("emulates with a lock" in output for output in outputs)
+
+    def test_and_at_once_as_the_compiler_makes_it(self):
+        source = LATER.replace("double _Complex", "long double").replace("  GOMP_atomic_end();", "")
+        source = source.replace("  GOMP_atomic_start();", "#pragma omp atomic")
+        for level in "-O0", "-O2":
+            self.assertTrue(self.is_refused_at_once(source, level), level)
+
+    def test_also_if_its_address_has_been_spilled(self):
+        is_refused = self.is_refused_at_once(LATER.replace("* sum)", "* volatile sum)"), "-O0")
         with known_issue("emulated-atomics"):
-            self.assertTrue(all("emulates with a lock" in output for output in outputs))
+            self.assertTrue(is_refused)
 
     def test_a_critical_section_excludes_other_ranks(self):
         section = '#define ENTER _Pragma("omp critical")\n#define LEAVE\n'

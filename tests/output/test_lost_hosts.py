@@ -7,6 +7,7 @@ import struct
 import sys
 import unittest
 
+from known_issue import known_issue
 from models import HostsTest, ModelTest, python
 from user import FDSM, Background, run
 
@@ -74,6 +75,30 @@ class LostHosts(ModelTest, HostsTest):
         self.assertEqual(status, 0, output)
         for file_system, refusals in (NFS, 2), (FUSE, 2), (LUSTRE, 0):
             self.assertEqual(output.count(f"log-{file_system} is kept by rank"), refusals, output)
+
+    def test_under_a_prefix_no_checkpoint_saves_a_log_that_hosts_have_appended_to_and_closed(self):
+        status, output = self.across_hosts(self.on(NFS, """
+            import ctypes
+            block.keep_files("log"), block.restore()
+            append(f"log-{block.rank}", "own"), block.rank == 0 and append("log", "one writer")
+            block.checkpoint(1)
+            if block.rank == 1:
+                libc = ctypes.CDLL("libc.so.6"); libc.fopen.restype = ctypes.c_void_p
+                libc.fclose(ctypes.c_void_p(libc.fopen(b"log", b"a")))
+            block.rank == 2 and append("log", "another")
+            try:
+                block.checkpoint(2)
+            except fdsm.Invalid as refusal:
+                os.write(1, f"{refusal}\\n".encode())
+            """))
+        self.assertEqual(status, 0, output)
+        self.assertGreaterEqual(output.count("/log is kept by rank 0 on another host"), 2, output)
+
+    def test_nor_should_they_append_to_it_after_the_last_checkpoint(self):
+        code = "block.keep_files('log'), block.restore(), block.checkpoint(1), append('log', 'summary')"
+        status, output = self.across_hosts(self.on(NFS, code))
+        with known_issue("last-appends-collide"):
+            self.assertNotEqual(status, 0, output)
 
     def test_a_logs_keeper_may_be_on_another_host_in_each_attempt(self):
         status, output = self.across_hosts(self.on(NFS, """

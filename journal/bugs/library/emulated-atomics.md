@@ -1,6 +1,6 @@
 # Atomics that the compiler emulates lost updates between ranks
 
-Status: refused, but for a place in the code that turns from private data to the block between two checks.
+Status: refused, but for a place in the code that turns from private data to the block between two checks, and keeps the address in no register.
 
 **Found by** an independent tester of the library.
 
@@ -16,6 +16,10 @@ at the 1st, 2nd, 4th, 8th use and so on of each call site. The price is that an 
 **Why a rest is left.** Between two checks, a site that adds to the block and one that adds to a private sum make the same two calls, with no argument, and no fault. Only the page table can tell them apart, and it is the process's, not the thread's.
 So an exact check must protect every writable page at every use. A loop over an 8 MB tile that reduces two private sums took 1.2 ms with no check before it, and 35 to 53 ms after one, on a busy machine. Every OpenMP model would pay that in each step.
 Doubling pays it 20 times in a million steps, and catches a site that stays on the block before its uses have doubled. Across nodes, a contended page faults and is caught sooner.
+
+**Registers narrow it.** The calls are not quite the same: for an `omp atomic`, GCC has the address in a register that outlasts the call, at `-O0` and `-O2`.
+Checking whenever such a register points into the block would check every private reduction after a loop over a tile. So the set of those registers is a part of the site's name. A site that turns to the block is a new one, and is checked at its first use.
+A steady site pays six comparisons. An address that is spilled, or is loaded inside the section as for a reduction's result, stays unseen: the frame's size is unknown, and its stale words would make ever new sites.
 
 **A static libatomic** cannot be rebound, and two ranks counted 2,397,467 of 4,000,000. Exporting its four names from the library works only if `-lfdsm` comes before the archive. So the link flags have `--wrap` for them, which works in any order.
 The wrappers pass the call to the shared libatomic, whose locks the process's other objects take, or to a copy inside the library on a host that has none. A program that is linked by a bare `-lfdsm` is not covered, and neither is a static libgomp.

@@ -13,18 +13,18 @@ namespace fdsm::emulated_atomics {
 namespace {
 
 struct Site {
-  std::atomic<const void*> code;
+  std::atomic<std::uintptr_t> code;
   std::atomic<std::uint64_t> uses;
 };
 constinit std::array<Site, 16384> sites{};
 
 /// A check costs a fault for each page that the process then stores to, so it comes only as often as the
 /// site's uses double. A site for which there is no room is checked at every use.
-bool is_due_for_check(const void* code) {
+bool is_due_for_check(std::uintptr_t code) {
   for (std::size_t tries = 0; tries < sites.size(); ++tries) {
-    Site& site = sites[(word(code) + tries) % sites.size()];
-    const void* found = site.code;
-    if ((found == nullptr && site.code.compare_exchange_strong(found, code)) || found == code)
+    Site& site = sites[(code + tries) % sites.size()];
+    std::uintptr_t found = site.code;
+    if ((found == 0 && site.code.compare_exchange_strong(found, code)) || found == code)
       return std::has_single_bit(++site.uses);
   }
   return true;
@@ -43,12 +43,15 @@ void check_object(std::uintptr_t object, std::uintptr_t bytes) {
       "processes out. Use a plain object and a mutex");
 }
 
-// The runtime's calls name no object, so only a fault shows that it is in the block.
-void begin_section(const void* site) {
+// The runtime's calls name no object, so only a fault shows that it is in the block. But GCC has its address
+// ready before the call. So a site counts as another one once other registers point into the block.
+void begin_section(const void* site, std::span<const std::uintptr_t> registers) {
   const Mapping* const mapping = Mapping::current();
   if (mapping == nullptr) return;
   if (thread_id == 0) thread_id = ::gettid();
-  if (is_due_for_check(site)) mapping->protect();
+  std::uintptr_t code = word(site);
+  for (const std::uintptr_t value : registers) code = 2 * code + (in_block(value) ? 1 : 0);
+  if (is_due_for_check(code)) mapping->protect();
   mapping->link().channel().unmaps.emulating = thread_id;
 }
 

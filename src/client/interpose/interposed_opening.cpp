@@ -15,6 +15,7 @@
 #include "client/connection/process.h"
 #include "client/interpose/interposed.h"
 #include "client/output/renames.h"
+#include "client/output/sole_appender.h"
 #include "job/opened_files.h"
 
 namespace fdsm::opening {
@@ -115,6 +116,7 @@ bool is_followed(int descriptor) { return descriptor >= 0 && descriptor < std::s
 int opened(int descriptor, int folder, const char* name, int flags) {
   if ((flags & (O_PATH | O_DIRECTORY)) != 0) return descriptor;
   if ((flags & O_CREAT) != 0 && descriptor >= 0) renames::note_opening(descriptor);
+  if ((flags & O_APPEND) != 0 && descriptor >= 0) note_append(descriptor);
   if (has_fortran && is_followed(descriptor)) {
     const bool either = (flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR;
     found_as[descriptor] = either ? state_of(descriptor) : 0;
@@ -128,6 +130,7 @@ FILE* opened(FILE* file, const char* name, std::string_view mode) {
   const bool reads = mode.starts_with('r') && mode.find('+') == std::string_view::npos;
   if (file != nullptr && !reads) renames::note_opening(::fileno_unlocked(file));
   const int descriptor = file != nullptr ? ::fileno_unlocked(file) : -1;
+  if (file != nullptr && mode.starts_with('a')) note_append(descriptor);
   report(descriptor, reads ? FileUse::read : FileUse::written, AT_FDCWD, name, descriptor);
   return file;
 }

@@ -79,17 +79,17 @@ int serve_lock(void* lock, std::uintptr_t hint, std::size_t entry) {
 using Word = std::uintptr_t;
 using AnyCall = int(Word, Word, Word, Word, Word, Word);
 
-int serve_section(std::size_t entry, bool starts, void* site) {
+int serve_section(std::size_t entry, bool starts, void* site, const Arguments& registers) {
   if (!starts) emulated_atomics::end_section();
   originals[entry](nullptr, 0);
-  if (starts) emulated_atomics::begin_section(site);
+  if (starts) emulated_atomics::begin_section(site, registers);
   return 0;
 }
 
 [[gnu::noinline]] int serve(const Arguments& arguments, std::size_t entry, void* site) {
   const std::size_t index = entry % entries_a_runtime;
   if (index >= section_start && index < first_atomic)
-    return serve_section(entry, index == section_start, site);
+    return serve_section(entry, index == section_start, site, arguments);
   if (index < first_atomic) return serve_lock(at<void>(arguments[0]), arguments[1], entry);
   emulated_atomics::check_object(arguments[1], arguments[0]);
   return std::apply(std::bit_cast<AnyCall*>(originals[entry]), arguments);
@@ -97,7 +97,14 @@ int serve_section(std::size_t entry, bool starts, void* site) {
 
 template <std::size_t entry, class... Words>
 int stand_in(Words... arguments) {
-  return serve({arguments...}, entry, __builtin_return_address(0));
+  Arguments given{arguments...};
+  // That one has no arguments, and gets the registers that outlast a call in their place.
+  if constexpr (entry % entries_a_runtime == section_start) {
+    asm volatile(
+        "movq %%rbx, %0; movq %%rbp, %1; movq %%r12, %2; movq %%r13, %3; movq %%r14, %4; movq %%r15, %5"
+        : "=m"(given[0]), "=m"(given[1]), "=m"(given[2]), "=m"(given[3]), "=m"(given[4]), "=m"(given[5]));
+  }
+  return serve(given, entry, __builtin_return_address(0));
 }
 
 constexpr auto stand_ins = []<std::size_t... entry>(std::index_sequence<entry...>) {

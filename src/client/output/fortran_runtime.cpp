@@ -12,6 +12,7 @@
 #include "client/interpose/loaded_object.h"
 #include "client/output/kept_paths.h"
 #include "client/output/shut_sections.h"
+#include "client/output/sole_appender.h"
 #include "system/clock.h"
 
 namespace fdsm::flushing {
@@ -258,6 +259,7 @@ void FortranRuntime::follow_appends(const FortranUnit& unit) const {
   ask(inquiry);
   Appender* const appender = inquiry.position == std::array{'A', 'P'} ? kept->idle_appender() : nullptr;
   if (appender == nullptr) return;
+  note_append(unit.descriptor);
   // One with no buffer is where its descriptor is.
   appender->follow(unit.descriptor,
                    std::max(unit.stream->file_length, ::lseek(unit.descriptor, 0, SEEK_CUR)));

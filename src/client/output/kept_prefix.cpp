@@ -82,6 +82,7 @@ Checked<std::unique_ptr<Kept>> KeptPrefix::at(const char* prefix) {
 Checked<FileNote> KeptPrefix::in_turn(Attachment& self, const job::JobRecord& job,
                                       const std::function<Checked<void>(Turn&)>& body) {
   ARRAYS_TRY(claim(self, job));
+  watch_appends(self, anchor_);
   return change_note(self, anchor_, work_of(self, job), [&](NoteVisit& visit) -> Checked<void> {
     auto looks = or_refusal(LookList::read(copies_.folder()));
     ARRAYS_TRY(looks);
@@ -184,6 +185,7 @@ Checked<void> KeptPrefix::put_back(Attachment& self, Reserve& reserve, const job
 Checked<void> KeptPrefix::check_writers(Attachment& self) const {
   const auto writers = or_refusal(kept_.check().and_then([&] { return flushing::writers_of(kept_); }));
   ARRAYS_TRY(writers);
+  ARRAYS_TRY(check_noted_appends(self));
   for (const int descriptor : *writers) {
     const std::filesystem::path path = path_behind(descriptor);
     if ((::fcntl(descriptor, F_GETFL) & O_APPEND) != 0 || KeptPath::appender_of(descriptor) != nullptr)

@@ -1,23 +1,78 @@
 #include "client/output/sole_appender.h"
 
+#include <charconv>
+#include <set>
+
 #include "client/arrays/array_locks.h"
 #include "client/attachment.h"
 #include "client/output/file_bytes.h"
 #include "client/output/file_systems.h"
 #include "client/output/flushing.h"
+#include "client/output/kept_paths.h"
 #include "job/participant.h"
 
 namespace fdsm {
+namespace {
 
-arrays::Checked<void> check_sole_appender(Attachment& self, const std::filesystem::path& path) {
-  const auto ticket = job::Ticket::from_environment();
-  if (!self.place->in_job || self.place->ranks == 1 || !ticket) return {};
+struct Noted {
+  enum State : std::uint8_t { vacant, taken, full };
+  std::atomic<State> state;
+  std::array<char, 1024> path;
+};
+/// Further files between two checkpoints are not checked.
+constinit std::array<Noted, 64> noted{};
+constinit std::atomic<bool> watches{false};
+
+bool may_collide(Attachment& self, const std::filesystem::path& path) {
+  if (!self.place->in_job || self.place->ranks == 1) return false;
   struct statfs status{};
   ::statfs(path.parent_path().c_str(), &status);
   const FileSystem system = FileSystem::of(status);
   const bool may_be_exported = system.is_local && ::access("/proc/fs/nfsd/exports", F_OK) == 0;
+  return !system.appends_at_once || may_be_exported || flushing::has_foreign_units();
+}
+
+}  // namespace
+
+void watch_appends(Attachment& self, const std::filesystem::path& prefix) {
+  if (may_collide(self, prefix)) watches = true;
+}
+
+void note_append(int descriptor) {
+  if (!watches) return;
+  std::array<char, 40> link{"/proc/thread-self/fd/"};
+  std::to_chars(link.data() + std::strlen(link.data()), &link.back(), descriptor);
+  decltype(Noted::path) path{};
+  const bool is_named = ::readlink(link.data(), path.data(), path.size() - 1) > 0;
+  const KeptPath* const kept = is_named ? KeptPath::keeper_of(path.data()) : nullptr;
+  const auto has_it = [&](const Noted& one) { return one.state == Noted::full && one.path == path; };
+  if (kept == nullptr || !kept->is_prefix() || std::ranges::any_of(noted, has_it)) return;
+  for (Noted& one : noted) {
+    if (auto state = Noted::vacant; !one.state.compare_exchange_strong(state, Noted::taken)) continue;
+    one.path = path;
+    one.state = Noted::full;
+    return;
+  }
+}
+
+arrays::Checked<void> check_noted_appends(Attachment& self) {
+  static thread_local std::set<std::string> checked;
+  for (Noted& one : noted) {
+    if (one.state != Noted::full) continue;
+    const std::string path = one.path.data();
+    if (!checked.contains(path) && ::access(path.c_str(), F_OK) == 0) {
+      ARRAYS_TRY(check_sole_appender(self, path));
+      checked.insert(path);
+    }
+    one.state = Noted::vacant;
+  }
+  return {};
+}
+
+arrays::Checked<void> check_sole_appender(Attachment& self, const std::filesystem::path& path) {
+  const auto ticket = job::Ticket::from_environment();
+  if (!ticket || !may_collide(self, path)) return {};
   const bool is_by_rank = flushing::has_foreign_units();
-  if (system.appends_at_once && !may_be_exported && !is_by_rank) return {};
 
   // The stored form, in .NAME.fdsm-host. The file system's own locks may not cross hosts.
   struct Keeper {
