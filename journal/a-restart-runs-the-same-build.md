@@ -39,7 +39,7 @@ glibc's libm has variants for FMA with AVX2, FMA4, AVX and SSE4.1. The last two 
 | Newer than the process | It was left out, as the work of the job's own compiler. Now it replaces the record's entry and conflicts with nothing. That also ended a false refusal of a job that makes a module for each phase. Such modules take at most half of the room, since temporary names never end |
 | Found in another folder | It is known by the name that a search would find it by. Its file name alone would refuse ranks that load `0/a.so` and `1/a.so`, and Python has many a `_core.so` |
 
-A module that a user installs between a restarted rank's start and its `dlopen` has the same times and calls as one that the rank's compiler makes. The two tests differ only in their names for the file.
+A module that a user installs between a restarted rank's start and its `dlopen` has the same times and calls as one that the rank's compiler makes. A test of each shows that.
 
 ## What it does not see
 

@@ -35,7 +35,7 @@ An optional namelist that appeared before a restart went unseen. Ranks now repor
 | Every miss counts | Argued. A file that a step looks for may appear in an unbroken run too, and the result is that of such a run. Only the start is repeated by a restart |
 | **Misses before the first step count, and only if the restart reads the file by then** | Chosen. The launcher gives the ranks the stamps of the files that have appeared, and the rank ends in that `open`, so no checkpoint can come first |
 
-A name that is missed again after the first step is a stop file, and is set aside for good. A table of digests keeps each name to two reports, so a poll costs a hash and no system call.
+A name that is missed again after the first step, or seven times, is a stop file or is awaited, and is set aside for good. Workers and children of `fork` take no steps, so they are never refused. A table of digests keeps each name to two reports, so a poll costs a hash and no system call: a failed `access` took 427, 455 and 505 ns, against 401, 469 and 391 before, on a crowded machine.
 A switch that is only sought makes the same calls as that plot, and stays unseen. So does a file that is gone: a program may remove what it has read, by a command too.
 The stamps go only to the ranks of the host that missed the file, or of rank 0's if that host is gone.
 

@@ -24,7 +24,7 @@ enum class FileUse : char {
   /// Opened for both, as Fortran does by default. It counts as written until it is `left_as_found`.
   either = 'e',
   left_as_found = 'l',
-  missed = 'm',  ///< Before the first step. If it is missed again later, it steers the job and is `written`.
+  missed = 'm',  ///< Before the first step. One that the rank then awaits steers the job, and is `written`.
 };
 
 inline constexpr std::size_t stamp_digits = 16;

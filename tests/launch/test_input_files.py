@@ -147,6 +147,8 @@ class OnOneHost(InputTest):
             ("os.path.exists('more') or os.system('echo 1 >more'); open('more')", "", ""),
             ("os.path.exists('more')", "os.system('echo x >>more')", ""),
             ("", OPTIONAL, "echo 2 >more"),
+            (f"for _ in range(7): {OPTIONAL}", "", "echo 2 >more"),
+            (f"os.fork() or ({OPTIONAL}, os._exit(0)); assert os.wait()[1] == 0", "", "echo 2 >more"),
             ("", f"step in (3, 4) and {OPTIONAL}", "echo 2 >more"),
         ):
             with self.subTest((at_start, in_step)):

@@ -72,6 +72,11 @@ class ModulesAndFiles(InputTest):
         with known_issue("own-work-ends-job"):
             self.assertEqual(result, (0, [5]))
 
+    def test_nor_should_one_that_its_own_command_makes_for_a_restart_to_read(self):
+        result = self.restarted("os.path.exists('more') and open('more')", "os.system('touch more')", "")
+        with known_issue("own-work-ends-job"):
+            self.assertEqual(result, (0, [5]))
+
     def test_a_module_that_it_makes_for_each_phase_is_reused_after_a_restart(self):
         Path("model.py").write_text(PHASES)
         status, output = attempt(*self.command(1), sys.executable, "model.py")

@@ -13,6 +13,7 @@
 #include <cstring>
 
 #include "client/connection/process.h"
+#include "client/guard/thread_list.h"
 #include "client/interpose/interposed.h"
 #include "client/output/renames.h"
 #include "client/output/sole_appender.h"
@@ -62,7 +63,8 @@ void send(FileUse use, int folder, std::string_view name, int descriptor) {
   if (length + name.size() >= report.size()) return;
   length += name.copy(&report[length], name.size()) + 1;
   if (is_open && use != FileUse::written && !has_stepped &&
-      new_files.find({&report[1], job::stamp_digits}) != std::string_view::npos) {
+      new_files.find({&report[1], job::stamp_digits}) != std::string_view::npos &&
+      std::getenv("FDSM_WORKER") == nullptr) {
     say(&report[1 + job::stamp_digits], " has appeared since the job looked for it. ",
         "Remove it, or give --continue if that does not matter now, or --may-change if it never does");
     ::_exit(EXIT_FAILURE);
@@ -78,19 +80,23 @@ void send(FileUse use, int folder, std::string_view name, int descriptor) {
   bare(SYS_close, pipe);
 }
 
-/// A name is reported at most once before the first step and once after it, so a poll costs no system call.
+/// A name that is missed again after a step, or often, is awaited. It is then reported no more, so a poll
+/// costs no system call.
 void note_miss(int folder, std::string_view name) {
-  static constinit std::array<std::atomic<std::uint32_t>, 8192> missed{};
+  static constinit std::array<std::atomic<std::uint32_t>, 8192> missed{};  // A digest above a count.
   constexpr std::size_t most_tries = 16;
+  constexpr std::uint32_t awaited = 7;
   const std::uint64_t digest = XXH3_64bits_withSeed(name.data(), name.size(), folder);
-  const auto once = static_cast<std::uint32_t>(digest >> 32 << 2 | 1);
-  const std::uint32_t twice = once | 2;
+  const std::uint32_t last = static_cast<std::uint32_t>(digest >> 32) | awaited;
   for (std::size_t tries = 0; tries < most_tries; ++tries) {
     auto& slot = missed[(digest + tries) % missed.size()];
     std::uint32_t found = slot;
-    if (found == (has_stepped ? once : 0) && slot.compare_exchange_strong(found, has_stepped ? twice : once))
-      return send(found == 0 ? FileUse::missed : FileUse::written, folder, name, -1);
-    if (found == 0 || (found | 2) == twice) return;
+    if (found == last || (found == 0 && has_stepped)) return;
+    if (found != 0 && (found | awaited) != last) continue;
+    const std::uint32_t next = has_stepped ? last : std::max(found, last - awaited) + 1;
+    if (!slot.compare_exchange_strong(found, next)) continue;
+    if (found == 0 || next == last) send(found == 0 ? FileUse::missed : FileUse::written, folder, name, -1);
+    return;
   }
 }
 
@@ -195,6 +201,9 @@ Route route(void* libc, const char* name, const char* version = nullptr) {
   if (libc == nullptr) return false;
   std::string_view{pipe}.copy(launchers_pipe.data(), launchers_pipe.size() - 1);
   if (const char* const stamps = std::getenv(job::new_files_variable)) new_files = ::strdup(stamps);
+  // A child takes no steps, so nothing tells its start from the rest.
+  has_stepped = has_forked_without_exec();
+  run_in_children(note_end_of_start);
   report(0, FileUse::read, STDIN_FILENO, "", STDIN_FILENO);
   constexpr int usual_descriptors = 64;
   for (int output = STDOUT_FILENO; output < usual_descriptors; ++output) {
