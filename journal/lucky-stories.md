@@ -1,6 +1,6 @@
 # Stories that passed by their seed
 
-Status: current. Every story is shaken.
+Status: current. Every story is shaken, and one is known to fail by chance.
 
 Any change to the engine moves the simulator's random numbers, and every such move failed 2 to 6 of the 745 stories. `FDSM_SHAKE=N` makes that move on purpose.
 Six shakes had shown 13 stories. Fifty shakes of the 683 quick ones showed 24 in all. Each was traced.
@@ -37,7 +37,7 @@ A wrong guess: waiting two leases before a retirement took three stories from 1 
 | `WideExchanges.AStripIsNever*` (18), `Exchanges.RanksThatUnmapAfter*` (9) | A request that crosses an invalidation takes its page off the plan, which costs faults: `crossed-strip-leaves-plan`. They run steady until the exchange mends that, and should then lose that line |
 | `Habits.ACheckpointBetween*`, `Exchanges.AStripThatIsRewritten*` (1 in 83 each) | The same. In the first, a page whose first copy came with its invalidation was never pushed. In the second, such a page joined the plan late, so the one trial of whether it is rewritten fell among the measured rounds. Both learn steady, and are measured with jitter |
 | `PacketLoss.HostThatLosesMost*` (1 in 8), `PacketLoss.SoDoesOne*` | `lossy-host-renewed-late`. The second was deaf for 0.8 s, but its host took 0.84 s to know of its loss, and two keepers renewed it in between. Both now hear nothing until the host says that it stands aside: the first from 0.3 s on, the second from the start. A cure that was not built: the host holds back renewals while it tests for loss, and drops them if it stands aside |
-| `Cuts.ASlowBridge*` (1 in 15, after the fixes below) | `slow-bridge-is-flooded`. Keepers end leases 1.25 s after the split with no patience; which of its three conditions they lack was not traced. Its check that no writer is fenced is now part of that known issue, and stands as it was in `Cuts.OneThatSlowsDown*`, where the bridge is found first. The limit of half a lease on its queue stays in the first story only: a sudden drop exceeded it in 4 of 10 shakes |
+| `Cuts.ASlowBridge*` (3 of 23 after the fixes below, with up to 9 of 24 writers fenced) | `slow-bridge-is-flooded`. Keepers end leases 1.25 s after the split with no patience; which of its three conditions they lack was not traced. Its check that no writer is fenced is now part of that known issue, and stands as it was in `Cuts.OneThatSlowsDown*`, where the bridge is found first. The limit of half a lease on its queue stays in the first story only: a sudden drop exceeded it in 4 of 10 shakes |
 
 ## The second search
 
@@ -64,6 +64,12 @@ and with the fix above finds none in 1,000, so its story now demands the bar.
 | `reminder-says-too-much` | A search by seeds, of 91 s | A story of six nodes that meet in two rounds. 30 of 30 |
 
 Other planted bugs are not shaken yet.
+
+## Still open
+
+Eight shakes of all stories followed. Five passed, two failed only the check of `Cuts.ASlowBridge*` that is now part of its known issue, and one failed
+`Couriers.WriterKeepsItsLeaseWhenTwoKeepers*`, as it did before these fixes (`FDSM_SHAKE=3008`). The writer dialled two of its three keepers after 0.56 and 0.79 s,
+and the third not within the 0.9 s allowed. It was not fenced. Why that dial was late is not traced. The 55 slow stories have had few shakes, and probably hide more.
 
 ## Which shake CI takes
 
