@@ -96,7 +96,7 @@ bool RankExecutor::node_needs(const Roster::Beat& beat) const {
 }
 
 bool RankExecutor::calls_node(const Roster::Beat& beat) {
-  if (!connected()) return false;
+  if (!connected() && !beat.is_round) return false;
   if (auto& wanted = roster_.calls_wanted_at(beat.wait.site); wanted != 0) return --wanted, true;
   return node_needs(beat) || (!beat.is_round && meets_at_node());
 }
@@ -106,7 +106,7 @@ bool RankExecutor::meets_at_node() const {
 }
 
 bool RankExecutor::log(const Roster::Beat& beat) {
-  if (!connected() || !(beat.is_round || roster_.learning || node_needs(beat))) return false;
+  if (!beat.is_round && !(connected() && (roster_.learning || node_needs(beat)))) return false;
   const std::uint64_t unread = roster_.log_written - roster_.log_read;
   if (unread >= Roster::logged_beats) return true;
   roster_.log[roster_.log_written % Roster::logged_beats] = beat;

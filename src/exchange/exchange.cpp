@@ -223,7 +223,10 @@ bool Exchange::catch_up() {
       const Roster::Beat logged = roster->log[roster->log_read % Roster::logged_beats];
       ++roster->log_read;
       if (logged.is_round) {
+        // Its process waits by itself. If that counted, every rank here would call in each round.
+        const bool awaited = awaited_here_.contains(logged.wait.page);
         wait(process, logged.wait);
+        if (!awaited) awaited_here_.erase(logged.wait.page);
       } else {
         if (member.put_off_at != never) beat_at_barrier(process, member);
         member.round.clear();

@@ -4,7 +4,32 @@ import os
 import signal
 from unittest import mock
 
+from c_program import c_program
 from jobs import HostsTest, node_of_rank, node_pid, rank_pid
+from user import run
+
+# Each rank raises its word, and waits for the next rank's. Then it checks what was stored before that.
+RING = r"""
+int main(int count, char** words) {
+  fdsm_t* dsm;
+  uint64_t (*pages)[512], step, before, after;
+  CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_map(dsm, (void**)&pages));
+  CHECK(count < 3 || !fdsm_restore(dsm, &step));
+  const int rank = fdsm_rank(dsm), next = (rank + 1) % fdsm_ranks(dsm);
+  CHECK(!fdsm_barrier(dsm) && !fdsm_counter(dsm, "turns", &before));
+  for (uint64_t round = 1; round <= strtoull(words[1], NULL, 10); round++) {
+    pages[rank][1 + round % 8] = 3 * round;
+    __atomic_store_n(&pages[rank][0], round, __ATOMIC_RELEASE);
+    CHECK(!fdsm_wait_at_least(dsm, next * 4096, round));
+    CHECK(pages[next][1 + round % 8] == 3 * round);
+    if (round == 100) CHECK(!fdsm_checkpoint(dsm, round));
+    if (round == 200 && rank == 1) usleep(100000);  // Its neighbour gives up waiting by itself.
+  }
+  CHECK(!fdsm_barrier(dsm) && !fdsm_counter(dsm, "turns", &after));
+  if (rank == 0) printf("%lu\n", after - before);
+  return fdsm_detach(dsm);
+}
+"""
 
 
 class SharedNodes(HostsTest):
@@ -54,6 +79,13 @@ class SharedNodes(HostsTest):
         self.await_restart(jobs[0])
         self.assertEqual(self.nodes(8), [0, 0, 8, 8, 4, 4, 6, 6])
         self.finish(*jobs)
+
+    def test_waits_within_a_node_pass_it_by(self) -> None:
+        rounds, program = 20000, c_program(self.folder, RING)
+        for restores in [], ["restores"]:
+            with self.subTest(restores):
+                turns = int(run(*self.command(3, "-q", "--fresh"), program, rounds, *restores))
+                self.assertLess(turns, rounds / 5)
 
     def test_an_unknown_choice_is_refused(self) -> None:
         os.environ["FDSM_NODES"] = "yes"

@@ -343,6 +343,7 @@ std::optional<Era> NodeLink::era() {
 
 Outcome NodeLink::join(const Membership& membership) {
   const bool was_rank = rank_.exchange(true);
+  shares_node_ = std::ranges::count(membership.nodes, node()) > 1;
   const Reply reply = Caller{*this, patience_}.one(
       [&](Channel::Payload& payload) { return encode_join(membership, payload); });
   if (reply.outcome != Outcome::ok) rank_ = was_rank;

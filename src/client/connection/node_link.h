@@ -47,6 +47,8 @@ class NodeLink final : public Connection {
   [[nodiscard]] pid_t node_pid() const;
   [[nodiscard]] Role role() const { return role_; }
   [[nodiscard]] bool is_rank() const { return rank_; }
+  /// With other ranks.
+  [[nodiscard]] bool shares_node() const { return shares_node_; }
   [[nodiscard]] family::Member& member() { return member_; }
   /// For the thread that opened an heir's link. Wakes the node for the program's threads, and never returns.
   [[noreturn]] void relay_rings(const std::function<void()>& begun);
@@ -160,6 +162,7 @@ class NodeLink final : public Connection {
 
   std::atomic<bool> lost_{false};
   std::atomic<bool> rank_{false};
+  std::atomic<bool> shares_node_ = false;
   std::atomic<bool> closing_{false};
   std::atomic<std::uint32_t> interrupts_{0};
   std::atomic<bool> relayed_{false};

@@ -1,5 +1,7 @@
 #include "client/lanes/direct.h"
 
+#include <thread>
+
 #include "client/connection/caller.h"
 #include "client/lanes/lull.h"
 
@@ -75,7 +77,7 @@ void Direct::log(const Roster::Beat& beat) {
 // What comes on a lane wakes it, and a timer that fires first only costs the machine.
 Duration Direct::nap_for_lanes() const { return lane_nap + 4 * lanes_->distance(); }
 
-Duration Direct::longest_poll() const { return lanes_->distance() > far ? far_poll : lane_poll; }
+Duration Direct::longest_poll() const { return lanes_ && lanes_->distance() > far ? far_poll : lane_poll; }
 
 template <class Done>
 bool Direct::pump_until(Duration patience, Duration nap, Done done) {
@@ -88,7 +90,8 @@ bool Direct::pump_until(Duration patience, Duration nap, Done done) {
   for (; !over && waited < patience; waited = boot_time() - began) {
     if (!lull(waited, poll, !link_.table().node_asleep())) {
       if (!Caller{link_, {}}.can_spare({})) break;
-      lanes_->sleep(std::min(nap, patience - waited));
+      const Duration rest = std::min(nap, patience - waited);
+      lanes_ ? lanes_->sleep(rest) : std::this_thread::sleep_for(rest);
     } else if (waited > far && !Caller{link_, {}}.can_spare({})) {
       break;
     }
@@ -114,24 +117,27 @@ void Direct::leave() {
 bool Direct::wait(call::Wait wait) {
   const bool first = executor_.begins_round(wait.value);
   executor_.wait(wait);
-  if (!busy()) return false;
   const auto is_written_here = [&] {
     const PageState::Value state = link_.table().state(wait.page);
-    return state == PageState::gated || state == PageState::lent_writable;
+    return state == PageState::gated || PageState::access(state) == Access::write;
   };
+  // The store of another rank of this node needs no help to get here.
+  if (!busy() && !(link_.shares_node() && is_written_here())) return false;
+  // Its node still fetches this rank's strips, and must not hear of the round late.
+  const bool served = !busy() && link_.channel().roster.learning;
   if (first) {
     unmap_old_copies();
-    send_first();
+    if (busy()) send_first();
     pump();
     const Roster::Beat beat{true, wait};
     const std::uint64_t stirs = link_.channel().stirs;
     const bool stirred = std::exchange(stirs_, stirs) != stirs;
-    const bool wanted = executor_.calls_node(beat);
-    if (executor_.log(beat) || wanted || stirred) {
+    const bool wanted = executor_.calls_node(beat) || served;
+    if (executor_.log(beat) || wanted || (stirred && busy())) {
       if (!imports(wait.page) && !is_written_here()) return false;
       call_node();
     }
-  } else {
+  } else if (busy() || served) {
     std::ignore = executor_.log({true, wait});
   }
   bool reached = false;
@@ -145,7 +151,7 @@ bool Direct::wait(call::Wait wait) {
   const Word word{wait.page, wait.offset, wait.value};
   const bool at_once = settled();
   if (!at_once && std::exchange(waited_for_, word) != word) {
-    const Duration patience = lanes_->patience(patience_for_a_word);
+    const Duration patience = lanes_ ? lanes_->patience(patience_for_a_word) : patience_for_a_word;
     std::ignore = pump_until(Caller{link_, {}}.can_spare(patience) ? patience : lane_nap,
                              imports(wait.page) ? nap_for_lanes() : lane_nap, settled);
   }
