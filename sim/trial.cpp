@@ -59,6 +59,7 @@ Settings choose_settings(Random& random, std::size_t hosts) {
   settings.ranks_dirty_memory = random.percent(50);
   settings.pages_in_recalls = random.one_of<std::uint64_t>({1, 1, 4, 1 << 15});
   settings.least_fill = random.one_of<std::uint64_t>({0, 1, 1, 8});
+  if (random.percent(70)) settings.least_pulsed_hosts = 0;
   return settings;
 }
 

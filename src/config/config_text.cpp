@@ -16,7 +16,7 @@ namespace {
 constexpr std::size_t longest_description = 16 << 20;  // 256 bytes for each of the most hosts.
 constexpr std::size_t most_dots = 256;
 
-constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 16> switches{{
+constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 17> switches{{
     {"ship_operations", &Tuning::ship_operations},
     {"combine_operations", &Tuning::combine_operations},
     {"pass_by", &Tuning::pass_by},
@@ -27,6 +27,7 @@ constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 16> switches{{
     {"shared_memory", &Tuning::shared_memory},
     {"direct", &Tuning::direct},
     {"gateways", &Tuning::gateways},
+    {"pulse", &Tuning::pulse},
     {"rank_sockets", &Tuning::rank_sockets},
     {"seat_writers", &Tuning::seat_writers},
     {"compress", &Tuning::compress},

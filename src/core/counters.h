@@ -85,6 +85,8 @@ namespace fdsm {
   X(registration_messages, "Registrations, subscriptions and their answers sent")                  \
   X(batches_sent, "Batches to other nodes")                                                        \
   X(heartbeats_sent, "Those of them that carried no message")                                      \
+  X(leases_prolonged, "Leases that a pulse prolonged, with no heartbeat")                          \
+  X(links_roused, "Quiet links whose heartbeats went again, because one end missed a pulse")       \
   X(heartbeats_enclosed, "Heartbeats that went inside a batch to another node")                    \
   X(messages_enclosed, "Messages that went so")                                                    \
   X(deputies_asked, "Questions to the deputies of nodes that were missed")                         \

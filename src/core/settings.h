@@ -37,6 +37,7 @@ struct Tuning {
   bool shared_memory = true;  ///< Between nodes of one address, in place of TCP.
   bool rank_sockets = true;   ///< Ranks that share no memory connect to each other.
   bool gateways = true;       ///< The nodes of two machines share a connection.
+  bool pulse = true;          ///< One exchange along a tree renews all leases, in place of heartbeats.
   bool compress = true;       ///< Batches for other machines.
   /// The least time that a contended page stays after a fault.
   Duration hold = std::chrono::microseconds{20};
@@ -88,6 +89,8 @@ struct Settings {
   int tolerated_waste = 16;
   /// With more peers than this, a node sends its heartbeats in rounds, and small batches by couriers.
   std::size_t direct_peers = 64;
+  /// Fewer hosts have no pulse.
+  std::size_t least_pulsed_hosts = 10;
   /// A node that reads more shards than this goes by their keepers' lists, and registers only to write.
   std::size_t registered_reads = 32;
   /// Among more than `direct_peers` hosts, it stops renewing a shard that has had no fault for so many

@@ -19,6 +19,10 @@ struct Timing {
   Duration reply = lease / 10;
   /// A message that may be lost is sent again. Also the longest turn that is not a standstill.
   Duration resend = lease / 6;
+  /// Between two pulses, which stand in for heartbeats,
+  Duration pulse = lease / 6;
+  /// and from one until heartbeats go again, if the next has not come.
+  Duration pulse_late = lease * 4 / 15;
   /// Between two batches to a node that needs them, or is owed an answer.
   Duration heartbeat = lease / 5;
   /// A way that has brought no echo is suspect, and others are tried.
@@ -47,6 +51,9 @@ static_assert([] {
          t.suspect + 2 * t.tick < t.silence && t.silence + t.takeover < t.stranded &&
          // A lease outlasts the pause before a heartbeat and before its answer, and the search that follows.
          2 * t.heartbeat + t.suspect + t.reply < t.lease && t.heartbeat + t.suspect < t.fading &&
+         // A late pulse leaves as much time for a search, and no healthy tenant looks silent meanwhile.
+         t.pulse + t.pulse_late + t.ordinary_delay <= 2 * t.heartbeat + t.reply &&
+         t.pulse_late + t.reply < t.silence &&
          // A steward can repeat itself before it is replaced, and a needed node gets two heartbeats.
          t.resend + t.reply < t.takeover && 2 * t.heartbeat < t.interest && t.stranded < t.lease &&
          // Nobody who is in touch is given up for a standstill that goes unnoticed.

@@ -146,7 +146,7 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
   if (!view.opened) finder_.seek(shard, !keeper_.intact(kept));
   std::size_t able = 0;
   for (const Seat& seat : view.seats) {
-    links_.keep_in_touch(seat.node);
+    links_.keep_leased(seat.node);
     able += links_.can_keep(seat.node) ? 1 : 0;
   }
   // A keeper that is cut off would suspect everyone, and its promise would stop the shard when it is back.

@@ -98,7 +98,7 @@ void Subscriptions::tick() {
       send(subscription);
       continue;
     }
-    links_.keep_in_touch(subscription.keeper.node);
+    links_.keep_leased(subscription.keeper.node);
     if (subscription.urged) send(subscription);
   }
 }

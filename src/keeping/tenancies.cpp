@@ -207,7 +207,7 @@ void Tenancies::ask(ShardId shard, Tenancy& tenancy, bool everyone) {
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     const NodeId keeper = tenancy.view.seats[seat].node;
     const Tenancy::Support& support = tenancy.support[seat];
-    links_.keep_in_touch(keeper);
+    links_.keep_leased(keeper);
     const bool silent = links_.silent(links_.peer(keeper));
     const bool done = supported(tenancy, seat) && support.writer == tenancy.wants_to_write &&
                       support.attempt == tenancy.wanted_attempt;
@@ -465,7 +465,7 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
     if (!holdings(shard).anything) vacate(shard);
     return;
   }
-  for (const Seat& seat : tenancy.view.seats) links_.keep_in_touch(seat.node);
+  for (const Seat& seat : tenancy.view.seats) links_.keep_leased(seat.node);
   if (tenancy.state == State::released) {
     // A steward that is at work says when the shard opens.
     const bool expected = tenancy.gatherer && links_.responsive(*tenancy.gatherer);

@@ -53,10 +53,13 @@ Duration Clocks::missed_here(const Batch& batch, const Context& context) {
 bool Clocks::admits(const Batch& batch, const Context& context, Duration patience) {
   const Time now = context.now;
   if (last_heard_ && batch.echo < doubted_since_) {
-    const Duration silence = now - last_heard_->here;
-    const Duration missed = silence - at_most(batch.sent_at - last_heard_->there);
+    const Duration silence = now - std::max(last_heard_->here, pulsed_at_);
+    const Duration missed = now - last_heard_->here - at_most(batch.sent_at - last_heard_->there);
+    // Over so long, the allowance for drift could hide a standstill.
+    const bool long_quiet =
+        pulsed_at_ > last_heard_->here + context.timing.lease && !planted("quiet-hides-standstill");
     if (silence > context.timing.stranded + patience && !planted("stopped-clock-saves") &&
-        missed > context.timing.standstill) {
+        (long_quiet || missed > context.timing.standstill)) {
       doubted_since_ = std::min(doubted_since_, now);
       return false;
     }

@@ -28,9 +28,13 @@ class Clocks {
   /// or its sender has yet to learn that it has missed that time.
   [[nodiscard]] bool admits(const Batch& batch, const Context& context, Duration patience);
 
+  /// The peer is alive, though it has sent nothing to compare.
+  void note_pulse(Time now) { pulsed_at_ = now; }
+
   /// This node stood still for so long, with its clock running, while batches waited for it.
   void forgive(Duration gap) {
     if (last_heard_) last_heard_->here += gap;
+    pulsed_at_ += gap;
   }
 
  private:
@@ -47,6 +51,7 @@ class Clocks {
   Time compared_since_ = never;
   Time disputed_since_ = never;
   Time doubted_since_ = never;
+  Time pulsed_at_{};
 };
 
 /// A standstill that is too short to cost a node which is in touch its leases. It still makes them look

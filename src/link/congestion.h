@@ -23,15 +23,17 @@ class Congestion {
   void stood_still() { stood_still_until_ = context_.now; }
 
   /// The median, so that a few slow or broken peers count for nothing. It rises at once, and halves in half a
-  /// lease. Call it at every tick.
-  Duration round_trip() {
+  /// lease. Call it at every tick. While links are `quiet` samples are few, and the last median stands.
+  Duration round_trip(bool quiet) {
     if (context_.now < next_review_) return round_trip_;
     next_review_ = context_.now + context_.timing.reply;
-    round_trip_ -= round_trip_ / 8;
-    if (samples_.size() < least_samples) return round_trip_;
+    round_trip_ =
+        std::max(round_trip_ - round_trip_ / 8, quiet ? std::min(median_, round_trip_) : Duration{});
+    if (samples_.size() < (quiet ? least_samples / 3 : least_samples)) return round_trip_;
     const auto middle = samples_.begin() + std::ssize(samples_) / 2;
     std::ranges::nth_element(samples_, middle);
-    round_trip_ = std::max(round_trip_, std::min(*middle, 2 * context_.settings.lease));
+    median_ = std::min(*middle, 2 * context_.settings.lease);
+    round_trip_ = std::max(round_trip_, median_);
     samples_.clear();
     return round_trip_;
   }
@@ -42,6 +44,7 @@ class Congestion {
 
   const Context& context_;
   std::vector<Duration> samples_;
+  Duration median_{};
   Duration round_trip_{};
   Time next_review_{};
   Time stood_still_until_{};

@@ -48,6 +48,9 @@ void Links::flush(Settled settled, bool keeping) {
   restart_cost_.follow(context_);
   self_.settled = settled;
   self_.keeping = keeping && !stands_aside();
+  follow_news();
+  for (auto& [from, pulse] : std::exchange(pulses_, {})) pulse_tree_.take(from, std::move(pulse));
+  pulse_tree_.advance(restart_cost_.stake());
   if (rounds_.begins()) begin_round();
   release_enclosures();
   // A turn that sent every copy that it owes would keep the node from its heartbeats for seconds.
@@ -103,6 +106,7 @@ Batch Links::header(Link& link, Path path, bool prompt, bool wants_answer, bool 
               .saves_settled = self_.settled.saves,
               .saves_in_doubt = self_.settled.saves_in_doubt,
               .bundles_settled = self_.settled.bundles};
+  if (!trial) link.saves_told = batch.saves_settled;
   link.lease.stamp(batch, leeway(link));
   link.numbered.stamp(batch);
   routes_.stamp(batch, path);
@@ -113,8 +117,10 @@ void Links::compose(Link& link, std::size_t share) {
   link.listed = false;
   const auto under_way = link.numbered.under_way();
   const std::optional<Way> ahead = under_way.empty() ? std::nullopt : std::optional{under_way.back().way};
-  const RoutePlan plan =
-      routes_.plan(link.node, {weigh(link.casual) + weigh(link.numbered.waiting()), link.prompt, ahead});
+  // A pulse is worth a connection: a courier would need heartbeats.
+  const std::size_t bytes =
+      link.pulse.empty() ? weigh(link.casual) + weigh(link.numbered.waiting()) : Routes::heavy;
+  const RoutePlan plan = routes_.plan(link.node, {bytes, link.prompt, ahead});
   // New messages would overtake those, and only wait for them at the other end.
   if (link.numbered.unsent() > 0 && ahead && ahead != Way::direct && ahead != plan.path.way)
     link.numbered.resend();
@@ -142,7 +148,9 @@ void Links::load(Link& link, const RoutePlan& plan, std::size_t share) {
     Room room;
     const std::size_t casual =
         room.fill(std::span{link.casual}.subspan(casual_sent), link.casual.size() - casual_sent);
-    Batch batch = header(link, plan.path, prompt, casual > 0);
+    const bool reports = !link.pulse.empty() && link.node < context_.self.node;
+    Batch batch = header(link, plan.path, prompt, casual > 0 || reports);
+    batch.pulse = std::exchange(link.pulse, {});
     batch.searching = plan.searching;
     const auto from = std::make_move_iterator(link.casual.begin()) + static_cast<std::ptrdiff_t>(casual_sent);
     batch.casual.assign(from, from + static_cast<std::ptrdiff_t>(casual));

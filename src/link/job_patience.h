@@ -32,6 +32,10 @@ class JobPatience {
     attempt_ = stake.attempt;
     work_began_ = now - stake.cost;
   }
+  /// From a pulse, since a quiet link does not tell of its checkpoints.
+  void follow(Stake stake, Time now) {
+    if (stake.attempt == attempt_) take(stake, now);
+  }
   [[nodiscard]] bool has_ranks(const Context& context) const { return attempt_ > context.era.ended; }
   /// It is dead, unless it is heard again.
   void note_refusal() { attempt_ = 0; }

@@ -50,9 +50,9 @@ void Lease::take_heartbeat(const Batch& batch, Leeway leeway) {
     // Its lease is no newer than what it last heard. A first contact gets one lease to complete.
     const Time newest_lease =
         !planted("idle-echo-prolongs") && batch.stands_aside ? batch.leased_from : batch.echo;
-    renewed_at_ =
-        std::min(renewed_at_,
-                 std::max({newest_lease, met_at_, planted("leap-ends-deaf-lease") ? Time{} : forgiven_to_}));
+    renewed_at_ = std::min(
+        renewed_at_, std::max({newest_lease, met_at_, planted("leap-ends-deaf-lease") ? Time{} : forgiven_to_,
+                               planted("deafness-undoes-pulse") ? Time{} : pulsed_from_}));
   }
 }
 
@@ -61,6 +61,7 @@ bool Lease::take_answer(const Batch& batch, Leeway leeway) {
     promise_ = {promise_.incarnation, batch.session, Time{}, promise_.session != 0 ? context_.now : Time{}};
   const bool renews = batch.session != 0 && batch.echo >= forgone_before_;
   if (renews && batch.session == promise_.session && batch.echo != Time{}) {
+    if (promise_.until <= context_.now) unbroken_since_ = context_.now;
     promise_.until = std::max(promise_.until, batch.echo + context_.timing.lease);
     leased_from_ = std::max(leased_from_, batch.sent_at - batch.held);
   }
@@ -82,6 +83,23 @@ void Lease::stamp(Batch& batch, Leeway leeway) {
   batch.session = deaf_ ? 0 : session_;
   if (batch.wants_answer) waiting_since_ = std::min(waiting_since_, now);
   unechoed_since_ = std::min(unechoed_since_, now);
+}
+
+bool Lease::renew_by_pulse(Time from) {
+  if (renewed_at_ + context_.timing.given_lease <= context_.now || renewed_at_ == Time{}) return false;
+  pulsed_from_ = std::max(pulsed_from_, from);
+  renewed_at_ = std::max(renewed_at_, from);
+  return true;
+}
+
+// Only a promise that has run all the while shows that the keeper found a lease to renew, in the same
+// session.
+bool Lease::prolong_by_pulse(Time from) {
+  if ((promise_.until <= context_.now || unbroken_since_ >= from) && !planted("pulse-revives-lease"))
+    return false;
+  prolonged_from_ = std::max(prolonged_from_, from);
+  promise_.until = std::max(promise_.until, from + context_.timing.lease);
+  return true;
 }
 
 void Lease::forgive(Duration gap) {

@@ -34,6 +34,10 @@ class Lease {
   [[nodiscard]] bool take_answer(const Batch& batch, Leeway leeway);
   /// Makes a batch a heartbeat, as it leaves.
   void stamp(Batch& batch, Leeway leeway);
+  /// As a keeper. False if the peer's leases have run out, and then no pulse renews them.
+  [[nodiscard]] bool renew_by_pulse(Time from);
+  /// As a tenant. The peer has done that in a pulse which this node entered no sooner than `from`.
+  [[nodiscard]] bool prolong_by_pulse(Time from);
   /// This node stood still for so long, so the peer's silence meanwhile says nothing.
   void forgive(Duration gap);
   /// For this node's lease with itself.
@@ -61,6 +65,7 @@ class Lease {
 
   /// As a tenant.
   [[nodiscard]] Promise promise() const { return promise_; }
+  [[nodiscard]] Time prolonged_from() const { return prolonged_from_; }
 
   /// As a keeper. A session covers all the registrations that the peer made while it was open.
   [[nodiscard]] std::uint64_t session() const { return session_; }
@@ -86,12 +91,15 @@ class Lease {
 
   Promise promise_;
   Time leased_from_{};     ///< When the peer had the newest batch that it has renewed, by its clock.
+  Time unbroken_since_{};  ///< The promise has not run out since then.
+  Time prolonged_from_{};  ///< By a pulse.
   Time forgone_before_{};  ///< Older echoes renew nothing.
 
   std::uint64_t session_ = 1;
   Time renewed_at_{};
   Time forgiven_to_{};  ///< The gap may have been a leap, so readings from before it shorten no lease.
   Time closed_end_{};
+  Time pulsed_from_{};  ///< The peer may count on that renewal, whatever it has heard from this node.
 };
 
 }  // namespace fdsm

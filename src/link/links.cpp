@@ -45,6 +45,7 @@ bool Links::meet(Peer peer, Link& link) {
   link.clocks = {};
   link.lease.meet(peer.incarnation);
   link.suspect_until = {};
+  link.quiet = link.pulsed = false;
   return true;
 }
 
@@ -74,12 +75,20 @@ void Links::hasten(bool all) {
   lingering_.clear();
 }
 
+// A keeper drops no older version until it hears that the save is settled.
+void Links::note_save(Link& link, const Message& message) {
+  if (const auto* save = std::get_if<msg::Save>(&message);
+      save != nullptr && !planted("quiet-keeper-never-told"))
+    link.saves_sent = std::max(link.saves_sent, save->number + 1);
+}
+
 void Links::post(NodeId to, Message message) {
   if (to == context_.self.node) return deliveries_.push_back({context_.self, std::move(message)});
   if (std::holds_alternative<msg::Register>(message) || std::holds_alternative<msg::Registered>(message) ||
       std::holds_alternative<msg::Subscribe>(message) || std::holds_alternative<msg::Listing>(message))
     ++context_.counters.registration_messages;
   Link& link = this->link(to);
+  note_save(link, message);
   link.casual.push_back(std::move(message));
   schedule(link);
 }
@@ -98,6 +107,7 @@ void Links::post_bulk(NodeId to, Message message) {
   Link& link = this->link(to);
   if (link.bulk.empty()) with_bulk_.push_back(&link);
   bulk_window_.add(to, weight(message));
+  note_save(link, message);
   link.bulk.push_back(std::move(message));
 }
 
@@ -141,6 +151,8 @@ void Links::receive(Batch batch) {
   if (batch.disowns) return;
   if (context_.host(link.node).lost) return ping(link.node);
 
+  if (awaits_witness(batch, link)) return keep_in_touch(link.node);
+
   if (batch.tip != link.node || (batch.way == Way::relay && routes_.late(link.node)))
     split_.note_bridge(planted("one-relay-makes-split") ? static_cast<NodeId>(batch.number % 8) : link.node,
                        context_);
@@ -180,8 +192,22 @@ void Links::receive(Batch batch) {
   if (batch.to.incarnation == context_.self.incarnation && batch.echo <= context_.now)
     take_answer(batch, link);
   if (!link.clocks.admits(batch, context_, grace(link) + routes_.slack(link.node))) return complain(link);
+  if (batch.to == context_.self && !batch.pulse.empty())
+    pulses_.emplace_back(link.node, std::move(batch.pulse.front()));
   for (Message& message : batch.casual) deliveries_.push_back({batch.from, std::move(message)});
   if (!batch.in_round) take_numbered(batch, link);
+}
+
+// Its echo would tell the peer that this node has checked its clock, and its saves would then be taken.
+bool Links::awaits_witness(const Batch& batch, const Link& link) {
+  if (link.pulsed_at <= link.lease.answered() + context_.timing.lease || batch.to != context_.self ||
+      planted("quiet-peer-passes-for-witness"))
+    return false;
+  cluster_clock_.take(batch);
+  if (cluster_clock_.leap() == Duration{}) return false;
+  const Link* witness = live_witness();
+  if (witness != nullptr) ping(witness->node);
+  return witness != &link;
 }
 
 void Links::take_heartbeat(const Batch& batch, Link& link) {

@@ -16,6 +16,7 @@
 #include "link/numbered_channel.h"
 #include "link/packet_loss.h"
 #include "link/patience.h"
+#include "link/pulse_tree.h"
 #include "link/queue_delay.h"
 #include "link/runs.h"
 #include "link/split.h"
@@ -57,6 +58,8 @@ class Links {
   void note_ranks_traffic() { bulk_window_.note_urgent_traffic(); }
   /// Keeps heartbeats going with that node for the next while.
   void keep_in_touch(NodeId node);
+  /// The same for a node from which only leases are needed, and news of its failure. Pulses may bring both.
+  void keep_leased(NodeId node);
   /// Asks for a sign of life now.
   void ping(NodeId node);
 
@@ -189,7 +192,16 @@ class Links {
     std::vector<Batch> direct;      ///< Made in this turn.
     std::vector<Batch> enclosures;  ///< Batches for others that go through it, or from others for it.
 
+    std::vector<Pulse> pulse;
+    Time pulsed_at{};              ///< When a pulse last renewed it.
+    Time missed_at{};              ///< When either end last missed one.
+    bool pulsed = false;           ///< The last had both ends, and renewed the peer's leases.
+    bool quiet = false;            ///< This node's leases from it last until the next is late.
+    std::uint64_t saves_sent = 0;  ///< It has had none with this number or a higher one,
+    std::uint64_t saves_told = 0;  ///< and knows those below this to be settled.
+
     Time wanted_until{};
+    Time leased_until{};
     Time heartbeat_at{};  ///< When a batch last left by a way that may work.
     Time packet_at{};
     Time complained_at{};  ///< Of a gap or a lost connection.
@@ -198,6 +210,17 @@ class Links {
     bool prompt = false;
     bool listed = false;
     bool departing = false;
+  };
+
+  struct News {
+    std::uint32_t attempt = 0;
+    std::uint32_t stake = 0;
+    std::uint32_t host_list = 0;
+    bool keeping = true;
+    bool slow_disk = false;
+    bool disk_in_doubt = false;
+    bool troubled = false;
+    bool operator==(const News&) const = default;
   };
 
   Link& link(NodeId node) { return links_.obtain(node, context_, node); }
@@ -221,7 +244,15 @@ class Links {
     return link.clocks.compared_since() <= clock_ran_until_;
   }
 
+  [[nodiscard]] static Time last_sign(const Link& link) {
+    return std::max(link.lease.heard_at(), link.pulsed_at);
+  }
+
   // links.cpp
+  static void note_save(Link& link, const Message& message);
+  /// The batch comes from a peer that was too long quiet to show a standstill here, and there may have been
+  /// one.
+  [[nodiscard]] bool awaits_witness(const Batch& batch, const Link& link);
   /// False if that incarnation is over.
   bool meet(Peer peer, Link& link);
   void schedule(Link& link);
@@ -251,7 +282,23 @@ class Links {
   void release_enclosures();
   void begin_round();
 
+  // quiet.cpp
+  [[nodiscard]] PulseTree::Hooks pulse_hooks();
+  /// A node that has something to say stays away from the next pulse.
+  void follow_news();
+  /// No pulse may renew it, here or anywhere.
+  [[nodiscard]] bool doubted(const Link& link) const;
+  void leave_pulse(const Pulse& pulse, std::optional<Time> from);
+  void miss_pulse();
+  /// Sends a heartbeat at once on those that carry leases.
+  void rouse(std::vector<Link*>& links);
+  void keep_witnesses();
+  void keep_connections();
+
   // watch.cpp
+  /// It must work,
+  [[nodiscard]] bool needed(const Link& link) const;
+  /// and takes heartbeats to show that.
   [[nodiscard]] bool wanted(const Link& link) const;
   /// No timer concerns it until it is used again.
   [[nodiscard]] bool idle(const Link& link) const;
@@ -280,6 +327,10 @@ class Links {
   PacketLoss packet_loss_{context_, probes_};
   BulkWindow bulk_window_{context_};
   RestartCost restart_cost_;
+  PulseTree pulse_tree_{context_, pulse_hooks()};
+  std::vector<std::pair<NodeId, Pulse>> pulses_;  ///< That have come in this turn.
+  bool in_pulse_ = false;
+  News news_;
   Time urged_until_{};
   PerNode<Link> links_;
   Link& self_ = link(context_.self.node);

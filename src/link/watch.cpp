@@ -24,6 +24,7 @@ void Links::begin_turn() {
     if (gap > context_.timing.standstill) gaps_ += gap;
     congestion_.stood_still();
     routes_.forgive(gap);
+    pulse_tree_.forgive(gap);
     for (Link& link : links_.all()) {
       link.lease.forgive(gap);
       link.clocks.forgive(gap);
@@ -38,7 +39,8 @@ void Links::begin_turn() {
 void Links::connection_lost(NodeId node) {
   Link& link = this->link(node);
   // If a tenant has died, its successor can spare this keeper the wait for its lease.
-  const bool tenant = !overdue(link, link.lease.renewed_at());
+  const bool bystander = link.pulsed && !link.tenant && !needed(link);
+  const bool tenant = !overdue(link, bystander ? link.lease.heard_at() : link.lease.renewed_at());
   if ((tenant || !link.numbered.under_way().empty()) && !overdue(link, link.lease.waiting_since()))
     complain(link);
 }
@@ -51,7 +53,7 @@ bool Links::obtain_witness(NodeId keeper) {
   std::vector<const Link*> witnesses;
   std::size_t here = 1;
   for (const Link& link : links_.all()) {
-    if (!wanted(link) || link.lease.promise().until <= context_.now) continue;
+    if (!needed(link) || link.lease.promise().until <= context_.now) continue;
     if (!planted("stopped-clock-own-machine") && context_.same_machine(link.node)) {
       ++here;
     } else if (is_witness(link)) {
@@ -64,7 +66,12 @@ bool Links::obtain_witness(NodeId keeper) {
     witness_asked_at_ = {};
     return true;
   }
-  ping(std::ranges::max(witnesses, {}, [](const Link* link) { return link->lease.waiting_since(); })->node);
+  // One that has long been quiet will turn out to be none.
+  const auto fitness = [&](const Link* link) {
+    return std::pair{context_.now - link->lease.answered() < context_.timing.lease,
+                     link->lease.waiting_since()};
+  };
+  ping(std::ranges::max(witnesses, {}, fitness)->node);
   return false;
 }
 
@@ -90,8 +97,9 @@ void Links::examine_leap() {
 void Links::examine_short_stop() {
   if (planted("short-stop-unnoticed") || !short_stop_.matters(context_)) return;
   for (const Link& link : links_.all()) {
+    const Time renewed = std::max(link.lease.answered(), link.lease.prolonged_from());
     if (link.lease.waiting_since() != never && !missed_time_)
-      missed_time_ = short_stop_.outran(link.lease.answered(), context_);
+      missed_time_ = short_stop_.outran(renewed, context_);
   }
 }
 
@@ -108,7 +116,7 @@ std::vector<Links::Link*> Links::ration(std::size_t most, auto due, auto last) {
 
 void Links::tick() {
   const Time now = context_.now;
-  context_.round_trip = congestion_.round_trip();
+  context_.round_trip = congestion_.round_trip(in_pulse_);
   context_.reckon_grace();
   for (const NodeId hop : routes_.hops()) keep_in_touch(hop);
   examine_leap();
@@ -124,6 +132,10 @@ void Links::tick() {
   for (Link& link : links_.awake()) {
     if (&link == &self_) continue;
     if (link.complaint_put_off) complain(link);
+    if (in_pulse_ && doubted(link)) {
+      if (!planted("pulse-refusal-untold")) pulse_tree_.strike(link.node);
+      link.quiet = false;
+    }
     routes_.set_grace(link.node, grace(link));
     if (can_keep(link.node)) link.able_at = now;
     if (link.patience.ignored_greeting(context_, rounds_.adjacent(link.node)) &&
@@ -135,7 +147,7 @@ void Links::tick() {
       split_.note_overload(context_);
     if (probes_.delay(link.node) > Duration{}) late_machines.insert(context_.host(link.node).machine);
     if (link.tenant) look_after_tenant(link);
-    const Duration silence = now - link.lease.heard_at();
+    const Duration silence = now - last_sign(link);
     if (link.patience.awaits_answer() && silence > context_.timing.silence + context_.timing.tick &&
         silence < Split::leases * context_.timing.lease)
       silent_machines.insert(context_.host(link.node).machine);
@@ -149,7 +161,7 @@ void Links::tick() {
   if (context_.hosts.size() > context_.settings.direct_peers)
     split_.count_silent(silent_machines.size(), context_);
 
-  const auto needs_a_way = [&](NodeId node) { return wanted(link(node)) || !link(node).unconfirmed.empty(); };
+  const auto needs_a_way = [&](NodeId node) { return needed(link(node)) || !link(node).unconfirmed.empty(); };
   for (const NodeId node : routes_.tick(needs_a_way)) schedule(link(node));
   // A link that is about to search waits for the outcome.
   for (Link& link : links_.awake()) {
@@ -164,7 +176,9 @@ void Links::tick() {
 bool Links::idle(const Link& link) const {
   const Duration quiet = context_.now - std::max(link.lease.sent_at(), link.lease.heard_at());
   return quiet > Split::leases * context_.timing.lease && link.lease.waiting_since() == never &&
-         !wanted(link) && !link.owed && !link.tenant && !link.complaint_put_off && link.unconfirmed.empty();
+         !wanted(link) && !link.owed && (!link.tenant || link.pulsed) &&
+         (!link.quiet || link.saves_told >= link.saves_sent) && !link.complaint_put_off &&
+         link.unconfirmed.empty();
 }
 
 void Links::look_after_tenant(Link& link) {
@@ -176,8 +190,12 @@ void Links::look_after_tenant(Link& link) {
   if (waits && !rounds_.adjacent(link.node)) keep_in_touch(link.node);
 }
 
+bool Links::needed(const Link& link) const { return link.leased_until > context_.now || wanted(link); }
+
 bool Links::wanted(const Link& link) const {
-  return link.wanted_until > context_.now || !link.numbered.empty();
+  const bool has_news = link.saves_told < std::min(link.saves_sent, self_.settled.saves);
+  return link.wanted_until > context_.now || !link.numbered.empty() ||
+         (link.leased_until > context_.now && (!link.quiet || has_news));
 }
 
 void Links::send_heartbeats() {
@@ -192,7 +210,7 @@ void Links::send_heartbeats() {
 Duration Links::missed_for(const Link& link) const {
   // A heartbeat goes unanswered only after the pause before it.
   const Time since = link.lease.waiting_since();
-  const bool awaited = wanted(link) && since != never;
+  const bool awaited = needed(link) && since != never;
   const Duration unanswered = awaited ? context_.now - since + context_.timing.reply : Duration{};
   return std::max(unanswered, link.tenant ? context_.now - link.lease.renewed_at() : Duration{});
 }
@@ -210,7 +228,7 @@ void Links::consult_deputies() {
     // Every node that a slow one is late for would ask, and bury it.
     const Duration round_trip = routes_.reported_round_trip(link.node);
     const Duration queue = std::max(round_trip - timing.ordinary_delay, Duration{});
-    const Duration missed = std::min(absence, now - link.lease.heard_at() - queue);
+    const Duration missed = std::min(absence, now - last_sign(link) - queue);
     return link.patience.review(context_, missed, std::max(slowest, round_trip), routes_.thrift(link.node)) &&
            (!link.patience.awaits_answer() || probes_.take(link.node));
   };
@@ -232,7 +250,7 @@ void Links::consult_deputies() {
 void Links::look_for_loss() {
   std::vector<PacketLoss::Contact> contacts;
   for (const Link& link : links_.awake()) {
-    const Time heard_at = link.lease.heard_at();
+    const Time heard_at = last_sign(link);
     if (heard_at == Time{} || context_.now - heard_at > 4 * context_.timing.lease ||
         context_.same_machine(link.node))
       continue;

@@ -19,8 +19,12 @@ class Rounds {
 
   /// Call it at every tick, with the number of peers that need heartbeats and are not adjacent. Rounds make
   /// peers of all that are, and would never end if those counted.
-  void count_peers(std::size_t distant) {
-    active_ = distant * (distant_.size() - 1) > context_.settings.direct_peers * all_distant_;
+  void count_peers(std::size_t distant) { active_ = too_many(distant); }
+  /// So many need a heartbeat at once. True if a round begins for them in this turn.
+  [[nodiscard]] bool begin_now(std::size_t distant) {
+    if (!too_many(distant)) return false;
+    next_round_ = context_.now;
+    return active_ = true;
   }
   [[nodiscard]] bool active() const { return active_; }
   /// This machine could afford a connection from each of its nodes to every other node.
@@ -55,6 +59,10 @@ class Rounds {
   [[nodiscard]] std::vector<NodeId>& hurried() { return hurried_; }
 
  private:
+  [[nodiscard]] bool too_many(std::size_t distant) const {
+    return distant * (distant_.size() - 1) > context_.settings.direct_peers * all_distant_;
+  }
+
   Context& context_;
   std::uint32_t width_ = 1;
   std::vector<std::uint8_t> distant_;  ///< By node. Ticks ask it of every peer, many times.

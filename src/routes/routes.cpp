@@ -30,6 +30,11 @@ bool Routes::connected(const Route& route) const {
   return context_.now < route.connected_until || rounds_.adjacent(route.peer);
 }
 
+bool Routes::connected(NodeId peer) const {
+  const Route* route = routes_.find(peer);
+  return route != nullptr && connected(*route);
+}
+
 Duration Routes::slack(const Route& route) const {
   if (context_.now - route.carried_at > context_.timing.lease) return {};
   return 4 * rounds_.gap(round_trip(route)) + 2 * round_trip(route);

@@ -71,6 +71,8 @@ class Routes {
 
   /// Another way is in better shape, so what went by this one should go again.
   [[nodiscard]] bool abandoned(NodeId peer, Way way);
+  /// The direct way needs no dial.
+  [[nodiscard]] bool connected(NodeId peer) const;
   /// An echo on the direct way is overdue.
   [[nodiscard]] bool late(NodeId peer) const;
   /// An echo has come so lately that the next batch is very likely to arrive.

@@ -9,7 +9,8 @@ class Square : public Story {
  public:
   static constexpr std::uint64_t width = 9;
 
-  explicit Square(std::uint64_t seed) : Story{width * width, seed, width * width} {
+  explicit Square(std::uint64_t seed, Tuning tuning = {})
+      : Story{width * width, seed, width * width, 1, Settings{}.resident_limit, tuning} {
     const Layout& layout = cluster().layout();
     for (Machine& machine : cluster().machines()) {
       Process& process = attach(machine.id());
@@ -63,10 +64,8 @@ TEST(Couriers, ARelayIsFoundOutsideTheRowAndTheColumn) {
   }
 }
 
-// Slow round trips tell a node to avoid dials and lone packets, which must not keep it to dead couriers.
-TEST(Couriers, WriterKeepsItsLeaseWhenTwoKeepersAndAllCouriersToTheOthersAreCutOff) {
-  Square story{1};
-  story.fabric().conditions.latency = 30ms;
+/// Two of its keepers are cut off, and all its couriers to the others. It must reach those within the limit.
+void writer_keeps_its_lease(Square& story, Duration limit) {
   const NodeId writer = Square::at(6, 7);
   Process& process = story.map(writer);
   ASSERT_TRUE(story.store(process, 1));
@@ -86,11 +85,26 @@ TEST(Couriers, WriterKeepsItsLeaseWhenTwoKeepersAndAllCouriersToTheOthersAreCutO
     if (from == writer) reached.insert(to);
     return true;
   };
-  story.wait(900ms);
+  story.wait(limit);
   for (const NodeId keeper : std::span(keepers).first(3)) EXPECT_TRUE(reached.contains(keeper));
   story.wait(4s);
   EXPECT_FALSE(process.fenced());
   EXPECT_EQ(story.read(Square::at(8, 8), 2 * Story::bound), 1U);
+}
+
+// Slow round trips tell a node to avoid dials and lone packets, which must not keep it to dead couriers.
+TEST(Couriers, WriterKeepsItsLeaseWhenTwoKeepersAndAllCouriersToTheOthersAreCutOff) {
+  Square story{1, {.pulse = false}};
+  story.fabric().conditions.latency = 30ms;
+  writer_keeps_its_lease(story, 900ms);
+}
+
+TEST(Couriers, SoDoesOneWhoseLinksWereQuiet) {
+  for (const Duration latency : {1ms, 30ms}) {
+    Square story{1};
+    story.fabric().conditions.latency = latency;
+    writer_keeps_its_lease(story, Story::lease);
+  }
 }
 
 TEST(Couriers, DeadCourierDelaysNobodyOnceItHasMissedAHeartbeat) {

@@ -449,8 +449,10 @@ TEST(Cuts, FirstRelayBetweenTwoMachinesIsOnAThird) {
     }
     std::size_t futile = 0;
     story.fabric().tap = [&](NodeId, NodeId, const Batch& batch) {
-      const std::size_t machine = raw(batch.via) / nodes_a_machine;
-      futile += batch.way != Way::direct && (machine == 1 || machine == 2) ? 1 : 0;
+      const auto at_the_cut = [](NodeId node) { return raw(node) >= 10 && raw(node) < 30; };
+      const bool crosses = at_the_cut(batch.from.node) && at_the_cut(batch.to.node) &&
+                           raw(batch.from.node) / nodes_a_machine != raw(batch.to.node) / nodes_a_machine;
+      futile += crosses && batch.way != Way::direct && at_the_cut(batch.via) ? 1 : 0;
       return true;
     };
     EXPECT_EQ(story.read(NodeId{22}), 1U) << "seed " << seed;

@@ -45,7 +45,8 @@ class Gateway : public testing::Test {
       {writer, NodeId{1}}, {NodeId{1}, NodeId{40}}, {NodeId{40}, reader}};
   std::set<std::pair<NodeId, NodeId>> hops;
   std::uint64_t value = 0;
-  Story story{120, 1, 512, 3};
+  /// Heartbeats stand in for the traffic of a node that has many peers.
+  Story story{120, 1, 512, 3, Settings{}.resident_limit, {.pulse = false}};
   Process& mapper = story.map(writer);
 };
 

@@ -85,10 +85,10 @@ TEST(JobRecordsKeepers, SendNoMoreHeartbeatsThanInASmallCluster) {
   Story story{100};
   read_job_record_everywhere(story);
   const Counters& counters = story.host(story.keepers()[1]).engine().counters();
+  story.wait(2 * Story::lease);  // No node is in a pulse during its first lease.
   const std::uint64_t before = counters.heartbeats_sent + counters.heartbeats_enclosed;
   story.wait(3s);
-  KNOWN_ISSUE("record-keepers-answer-all",
-              (counters.heartbeats_sent + counters.heartbeats_enclosed - before) / 3 <= 256);
+  EXPECT_LE((counters.heartbeats_sent + counters.heartbeats_enclosed - before) / 3, 64U);
 }
 
 TEST(JobRecordsKeepers, HaveAtMostThreeTimesTheMeanOfARestoresMessages) {

@@ -8,11 +8,12 @@ class Lists : public testing::Test {
  protected:
   static constexpr std::uint64_t shards = 64;
 
-  explicit Lists(std::size_t direct_peers = 64)
+  explicit Lists(std::size_t direct_peers = 64, bool pulse = true)
       : story{Settings{.block_pages = 16 * shards,
                        .founders = 12,
                        .direct_peers = direct_peers,
-                       .registered_reads = 0}} {}
+                       .registered_reads = 0,
+                       .tuning = {.pulse = pulse}}} {}
 
   void SetUp() override {
     ASSERT_TRUE(story.write(writer, 1));
@@ -180,7 +181,12 @@ class Rests : public Lists {
   Rests() : Lists{11} {}
 };
 
-TEST_F(Rests, AnIdleReaderTalksOnlyToItsFellowKeepers) {
+class RestsWithoutPulses : public Lists {
+ protected:
+  RestsWithoutPulses() : Lists{11, false} {}
+};
+
+TEST_F(RestsWithoutPulses, AnIdleReaderTalksOnlyToItsFellowKeepers) {
   load_from_every_shard();
   story.wait(24 * Story::lease);
   std::set<NodeId> peers;

@@ -251,7 +251,7 @@ TEST(Overload, ALateHostIsOfferedFewerPacketsThanAPromptOneInEachRun) {
 TEST(Rounds, HeartbeatsOfEveryNodeToEveryOtherShareFewPackets) {
   constexpr std::uint64_t hosts = 100;
   constexpr std::uint64_t rounds = 20;
-  Story story{hosts, 1, hosts};
+  Story story{hosts, 1, hosts, 1, Settings{}.resident_limit, {.pulse = false}};
   const Layout& layout = story.cluster().layout();
   for (Machine& machine : story.cluster().machines()) {
     Process& process = story.attach(machine.id());
