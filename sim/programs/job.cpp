@@ -303,7 +303,9 @@ void Job::give_lanes(Rank& rank, std::size_t index) {
   rank.process.desk = std::make_unique<Desk>();
   rank.lanes = std::make_unique<LaneMeetings>(
       *rank.process.desk,
-      LaneMeetings::Post{[index] { return LaneAddress{index + 1}; }, [](const LaneAddress&) {}, send},
+      LaneMeetings::Post{[index] { return LaneAddress{index + 1}; }, [](const LaneAddress&) {}, send,
+                         [](const LaneAddress&) {},
+                         [this] { return random_.percent(2) ? random_.scaled(20ms) : Duration{}; }},
       cluster_.settings().meetings_a_lap);
 }
 

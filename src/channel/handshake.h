@@ -35,6 +35,7 @@ struct Surroundings {
 struct Neighbourhood {
   std::uint64_t machine = 0;  ///< Ranks that have the same share memory, unless it is zero.
   HostAddress host{};         ///< Where it listens for the rest. All zeros if it is not to.
+  Duration shortest_trunk{};  ///< As in Tuning.
 };
 
 struct Welcome {

@@ -54,7 +54,7 @@ struct Attachment : fdsm_handle {
   }
 
   std::unique_ptr<NodeLink> link;
-  mutable RankLanes lanes{*link};
+  mutable RankLanes lanes{link->neighbourhood(), link->cluster_name(), link->channel().roster};
   std::unique_ptr<Place> place;
   std::atomic<std::uint32_t> timeout_ms{0};
   std::mutex mapping_mutex;

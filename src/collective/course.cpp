@@ -13,6 +13,10 @@ constexpr std::size_t widest_flat_tree = 20;
 constexpr std::size_t widest_local_star = 6;
 constexpr std::size_t local_group = 4;
 constexpr std::size_t widest_round = 32;
+/// Over a long wire, so many machines may meet in one round.
+constexpr std::size_t widest_far_round = 48;
+/// To send one and receive one, with the waking, between virtual machines.
+constexpr Duration packet_time = std::chrono::microseconds{40};
 /// Rounds save hops and cost packets, which more nodes than this on one machine have no cores for.
 constexpr std::size_t most_local_in_rounds = 64;
 
@@ -75,6 +79,32 @@ void add_rounds(Course& course, std::span<const Attendee> nodes, std::size_t own
   }
 }
 
+bool is_one_machine(std::span<const std::uint32_t> machines) {
+  return std::ranges::adjacent_find(machines, std::not_equal_to{}) == machines.end();
+}
+
+/// The ranks that meet in rounds, once the others of their machines have gathered.
+std::vector<Attendee> lane_heads(Course& within, NodeId self, std::span<const std::uint32_t> machines) {
+  std::vector<Attendee> heads;
+  for (const std::uint32_t machine : machines) heads.push_back({static_cast<NodeId>(heads.size()), machine});
+  const bool local = is_one_machine(machines);
+  for (std::size_t before = 0; !local && std::exchange(before, heads.size()) != heads.size();)
+    gather(within, self, heads, widest_group, true);
+  return heads;
+}
+
+std::vector<Shape> shapes_of_heads(std::size_t heads, bool local, bool far) {
+  const std::array<std::size_t, 4> on_a_machine{2, 4, widest_group, widest_group};
+  const std::array<std::size_t, 4> between{5, widest_group, 2,
+                                           far && heads <= widest_far_round ? heads : widest_group};
+  std::vector<Shape> shapes;
+  for (const std::size_t radix : local ? on_a_machine : between) {
+    const auto shape = static_cast<Shape>(rounds_for(heads, radix));
+    if (std::ranges::count(shapes, shape) == 0) shapes.push_back(shape);
+  }
+  return shapes;
+}
+
 }  // namespace
 
 Course course_of(NodeId self, std::vector<Attendee> attendees, Shape shape) {
@@ -115,27 +145,36 @@ std::vector<Shape> shapes_for(std::vector<Attendee> attendees) {
 std::vector<std::pair<Shape, Course>> lane_courses(std::uint32_t rank,
                                                    std::span<const std::uint32_t> machines) {
   const auto self = static_cast<NodeId>(rank);
-  std::vector<Attendee> heads;
-  for (const std::uint32_t machine : machines) heads.push_back({static_cast<NodeId>(heads.size()), machine});
-  const bool local = share_a_machine(heads);
   Course within;
-  for (std::size_t before = 0; !local && std::exchange(before, heads.size()) != heads.size();)
-    gather(within, self, heads, widest_group, true);
+  const std::vector<Attendee> heads = lane_heads(within, self, machines);
   std::ranges::reverse(within.children);
   if (within.parent) within.rounds.push_back({.targets = {*within.parent}});
 
   std::vector<std::pair<Shape, Course>> courses;
-  for (const std::size_t radix : local ? std::array<std::size_t, 3>{2, 4, widest_group}
-                                       : std::array<std::size_t, 3>{5, widest_group, 2}) {
-    const std::size_t rounds = rounds_for(heads.size(), radix);
-    const auto shape = static_cast<Shape>(rounds);
-    if (std::ranges::count(courses, shape, [](const auto& entry) { return entry.first; }) != 0) continue;
+  for (const Shape shape : shapes_of_heads(heads.size(), is_one_machine(machines), true)) {
     Course& course = courses.emplace_back(shape, within).second;
     // Tiles are mostly numbered by rows, which are the longer side. A note then often rides with a strip.
     if (const auto own = std::ranges::find(heads, self, &Attendee::node); own != heads.end())
-      add_rounds(course, heads, static_cast<std::size_t>(own - heads.begin()), rounds, true);
+      add_rounds(course, heads, static_cast<std::size_t>(own - heads.begin()), raw(shape), true);
   }
   return courses;
+}
+
+// Trials cost trips too, so a shape that is sure to lose gets none.
+std::vector<Shape> lane_shapes(std::span<const std::uint32_t> machines, Duration round_trip) {
+  Course unused;
+  const std::size_t heads = lane_heads(unused, {}, machines).size();
+  const bool far = round_trip >= 10 * packet_time;
+  std::vector<Shape> shapes = shapes_of_heads(heads, is_one_machine(machines), far);
+  if (!far) return shapes;
+  const auto time_of = [&](Shape shape) {
+    const auto packets = static_cast<int>(radix_for(heads, raw(shape)) - 1);
+    return (round_trip / 2 + packets * packet_time) * int{raw(shape)};
+  };
+  std::ranges::stable_sort(shapes, {}, time_of);
+  const Duration best = time_of(shapes.front());
+  std::erase_if(shapes, [&](Shape shape) { return time_of(shape) > best * 4 / 3; });
+  return shapes;
 }
 
 std::vector<NodeId> partners_in(const Course& course) {

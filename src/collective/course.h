@@ -32,10 +32,12 @@ struct Course {
 /// Those that could be the fastest for that list, with the likeliest first.
 [[nodiscard]] std::vector<Shape> shapes_for(std::vector<Attendee> attendees);
 
-/// For ranks that meet on their own lanes, given each one's machine. Ranks stand in the place of nodes, and
-/// the likeliest shape is first.
+/// For ranks that meet on their own lanes, given each one's machine. Ranks stand in the place of nodes.
 [[nodiscard]] std::vector<std::pair<Shape, Course>> lane_courses(std::uint32_t rank,
                                                                  std::span<const std::uint32_t> machines);
+
+/// Those of them that could be the fastest on a wire with that round trip, with the likeliest first.
+[[nodiscard]] std::vector<Shape> lane_shapes(std::span<const std::uint32_t> machines, Duration round_trip);
 
 /// All that it tells or hears from, once each.
 [[nodiscard]] std::vector<NodeId> partners_in(const Course& course);

@@ -38,7 +38,7 @@ void LaneMeetings::arrive(Board::Number number, const call::Barrier& call, Time 
   rounds_begun_ = 0;
   own_.number = raw(number);
   own_.tally = tally_of(rank_, call.purpose, call.values);
-  if (rank_ == 0) own_.tally.next_shape = trials_.next(now, meetings_a_lap_, random_);
+  if (rank_ == 0) fit_shapes(), own_.tally.next_shape = trials_.next(now, meetings_a_lap_, random_);
   std::erase_if(notes_, [&](const LaneNote& note) { return note.number < own_.number; });
   for (const Course::Round& round : course().rounds) {
     for (const NodeId rank : round.targets) post_.announce(address_of(rank));
@@ -146,6 +146,7 @@ LaneTicket LaneMeetings::offer() {
   if (courses_.empty() || !here.next_is_quiet) return {};
   if (here.to_skip != 0) return --here.to_skip, LaneTicket{};
   unused_ticket_ = site_;
+  fit_shapes();
   return {.step = LaneTicket::Step::meet, .shape = trials_.best()};
 }
 
@@ -168,10 +169,20 @@ void LaneMeetings::take_seat(const Seating& seating) {
   partners_ = seating.partners;
   std::ranges::sort(partners_, {}, &RankAddress::rank);
   expected_.reset();
-  std::vector<Shape> shapes;
-  shapes.reserve(courses_.size());
-  for (const auto& [shape, course] : courses_) shapes.push_back(shape);
-  trials_ = ShapeTrials{std::move(shapes), ranks_, courses_.front().first};
+  machines_ = seating.machines;
+  round_trip_.reset();
+  shapes_.clear();
+}
+
+void LaneMeetings::fit_shapes() {
+  const Duration now = post_.round_trip();
+  if (round_trip_ && (now == Duration{} || (2 * now < 3 * *round_trip_ && 3 * now > 2 * *round_trip_)))
+    return;
+  round_trip_ = now;
+  if (std::vector<Shape> shapes = lane_shapes(machines_, now); shapes != shapes_) {
+    shapes_ = std::move(shapes);
+    trials_ = ShapeTrials{shapes_, ranks_, shapes_.front()};
+  }
 }
 
 }  // namespace fdsm

@@ -36,6 +36,8 @@ class LaneMeetings {
     std::function<void(const LaneAddress&, const LaneNote&)> send;
     /// A note for there will follow in a later round, so whatever else goes there may wait for it.
     std::function<void(const LaneAddress&)> announce = [](const LaneAddress&) {};
+    /// To other machines, as far as that is known.
+    std::function<Duration()> round_trip = [] { return Duration{}; };
   };
 
   LaneMeetings(Desk& desk, Post post, std::uint64_t meetings_a_lap = 16)
@@ -81,6 +83,7 @@ class LaneMeetings {
   void call_off();
   [[nodiscard]] const LaneAddress& address_of(NodeId rank) const;
   void take_seat(const Seating& seating);
+  void fit_shapes();
   [[nodiscard]] LaneTicket offer();
 
   Desk& desk_;
@@ -100,6 +103,9 @@ class LaneMeetings {
   std::vector<LaneNote> notes_;
 
   // Only rank 0 uses the rest.
+  std::vector<std::uint32_t> machines_;
+  std::optional<Duration> round_trip_;  ///< That the shapes were chosen for.
+  std::vector<Shape> shapes_;
   ShapeTrials trials_;
   std::mt19937_64 random_;  // NOLINT(cert-msc*): it only orders the trials.
   std::array<Site, 251> sites_{};

@@ -35,6 +35,10 @@ constexpr std::array<std::pair<std::string_view, bool Tuning::*>, 17> switches{{
     {"replay", &Tuning::replay},
     {"turns", &Tuning::turns},
 }};
+constexpr std::array<std::pair<std::string_view, Duration Tuning::*>, 2> times{{
+    {"hold", &Tuning::hold},
+    {"shortest_trunk", &Tuning::shortest_trunk},
+}};
 
 template <class T, class Parsed>
 Result<> assign(T& target, Result<Parsed> parsed) {
@@ -193,7 +197,10 @@ std::string quoted(const std::string& text) {
 std::string changed_tuning(const Tuning& tuning) {
   const Tuning usual;
   std::string text;
-  if (tuning.hold != usual.hold) text += fmt::format("hold = \"{}\"\n", format_duration(tuning.hold));
+  for (const auto& [name, member] : times) {
+    if (tuning.*member != usual.*member)
+      text += fmt::format("{} = \"{}\"\n", name, format_duration(tuning.*member));
+  }
   for (const auto& [name, member] : switches) {
     if (tuning.*member != usual.*member) text += fmt::format("{} = {}\n", name, tuning.*member);
   }
@@ -203,12 +210,15 @@ std::string changed_tuning(const Tuning& tuning) {
 }  // namespace
 
 Result<> set_tuning(Tuning& tuning, std::string_view name, std::string_view value) {
-  std::vector<std::string_view> known{"hold"};
+  std::vector<std::string_view> known;
+  for (const auto& [candidate, member] : times) {
+    if (name == candidate) return assign(tuning.*member, parse_duration(value));
+    known.push_back(candidate);
+  }
   for (const auto& [candidate, member] : switches) {
     if (name == candidate) return assign(tuning.*member, parse_bool(value));
     known.push_back(candidate);
   }
-  if (name == "hold") return assign(tuning.hold, parse_duration(value));
   return fail(fmt::format("no such switch; there are {}", fmt::join(known, ", ")));
 }
 

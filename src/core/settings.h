@@ -41,6 +41,8 @@ struct Tuning {
   bool compress = true;       ///< Batches for other machines.
   /// The least time that a contended page stays after a fault.
   Duration hold = std::chrono::microseconds{20};
+  /// The ranks of two machines share their packets where the round trip is at least this.
+  Duration shortest_trunk = std::chrono::microseconds{400};
 };
 
 struct Settings {

@@ -153,7 +153,8 @@ Neighbourhood Transport::neighbourhood() const {
   const bool needs_sockets = tuning.rank_sockets && !(all_here_ && tuning.shared_memory);
   return {
       .machine = tuning.shared_memory ? std::hash<std::string>{}(config_.hosts[raw(self_)].address) | 1 : 0,
-      .host = needs_sockets ? own_address() : HostAddress{}};
+      .host = needs_sockets ? own_address() : HostAddress{},
+      .shortest_trunk = tuning.shortest_trunk};
 }
 
 HostAddress Transport::own_address() const {

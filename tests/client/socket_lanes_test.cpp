@@ -1,20 +1,14 @@
 // Two ranks' sockets, with the test in between as the network.
-#include "client/lanes/socket_lanes.h"
-
 #include <gtest/gtest.h>
 
 #include <functional>
 #include <thread>
 
-#include "client/lanes/ring_lanes.h"
+#include "lanes.h"
 #include "wire/cipher.h"
 
-namespace fdsm {
+namespace fdsm::test {
 namespace {
-
-using Data = std::vector<std::byte>;
-
-constexpr HostAddress loopback{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 127, 0, 0, 1};
 
 Data pattern(std::size_t size) {
   Data data(size);
@@ -73,12 +67,14 @@ class SocketLanes : public testing::Test {
   }
 
   void start_over() {
-    low = make_socket_lanes(loopback, {1});
-    high = make_socket_lanes(loopback, {2});
+    low = start_lanes(0, roster);
+    high = start_lanes(0, roster);
+    if (low->address().name > high->address().name) std::swap(low, high);
     low_address = low->address();
   }
   void SetUp() override { start_over(); }
 
+  static inline Roster roster{};
   std::unique_ptr<Lanes> low;
   std::unique_ptr<Lanes> high;
   LaneAddress low_address;
@@ -128,22 +124,22 @@ TEST_F(SocketLanes, ARecordOnAHeldLaneLeavesWithTheNoteOrWhenNoneIsHeld) {
     ASSERT_EQ(got.records.size(), 1);
     note_follows ? low->send(low->open(high->address()), {LaneRecord::Kind::meeting}, {}) : low->hold_none();
     low->flush();
-    await(note_follows ? 3 : 2);
+    await(2);
     EXPECT_EQ(got.records[1].second, pattern(100));
   }
 }
 
 // A wake-up that is lost leaves both asleep for an hour.
 TEST_F(SocketLanes, NewsInARingWakesRanksThatSleepOnTheirSockets) {
-  const std::array rings{RingLanes::create(), RingLanes::create()};
+  const std::array rings{start_lanes(1, roster), start_lanes(1, roster)};
   const auto play = [&](int end) {
-    RingLanes& own = *rings.at(end);
-    const auto sockets = make_socket_lanes(loopback, own.address(), &own.bell());
+    RankLanes& own = *rings.at(end);
+    std::ignore = own.open(low_address);
     Inbox got;
     for (std::uint64_t round = 1; round <= 2000; ++round) {
       send(own, rings.at(1 - end)->address(), round, {});
       own.flush();
-      for (; got.records.size() < round; got.take_from(own)) own.sleep_in(*sockets, std::chrono::hours{1});
+      for (; got.records.size() < round; got.take_from(own)) own.sleep(std::chrono::hours{1});
       EXPECT_EQ(got.records[round - 1].first, round);
     }
   };
@@ -227,4 +223,4 @@ TEST(Cipher, KeysDifferByDirectionAndChangeBeforeTheyWearOut) {
 }
 
 }  // namespace
-}  // namespace fdsm
+}  // namespace fdsm::test

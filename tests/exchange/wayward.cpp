@@ -19,9 +19,9 @@ namespace {
 using Word = std::uint64_t;
 
 constexpr Word page_words = FDSM_PAGE_SIZE / sizeof(Word);
-constexpr Word strip_pages = 19;
+const Word strip_pages = std::getenv("SMALL_STRIPS") != nullptr ? 3 : 19;
 /// Two strips, then a page for the rank's clock.
-constexpr Word rank_pages = 2 * strip_pages + 1;
+const Word rank_pages = 2 * strip_pages + 1;
 /// Each page ends with a tick, which is stored at any time, and a flag. Only a strip's last flag is used.
 constexpr Word cell_words = page_words - 2;
 constexpr Word rounds_a_report = 64;

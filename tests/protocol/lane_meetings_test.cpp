@@ -115,6 +115,25 @@ TEST(LaneMeetings, AtAThousandHostsOneRankOfEachHasAFewDozenConnections) {
   }
 }
 
+TEST(LaneMeetings, TheLongerTheWireTheFewerTheRounds) {
+  const auto rounds = [](std::uint32_t hosts, Duration round_trip) {
+    std::vector<std::uint32_t> machines(std::size_t{4} * hosts);
+    for (std::uint32_t rank = 0; rank < machines.size(); ++rank) machines[rank] = rank / 4;
+    std::vector<int> counts;
+    for (const Shape shape : lane_shapes(machines, round_trip)) {
+      counts.push_back(raw(shape));
+      EXPECT_EQ(
+          std::ranges::count(lane_courses(0, machines), shape, [](const auto& one) { return one.first; }), 1);
+    }
+    return counts;
+  };
+  EXPECT_EQ(rounds(9, 50us), (std::vector{2, 1, 4}));
+  EXPECT_EQ(rounds(9, 2ms), (std::vector{1}));
+  EXPECT_EQ(rounds(40, 2ms), (std::vector{2, 1}));
+  EXPECT_EQ(rounds(40, 20ms), (std::vector{1}));
+  EXPECT_EQ(rounds(100, 20ms), (std::vector{2}));
+}
+
 TEST(RollCall, ARankWhoseLaneIsCutGetsTheSumThatTheOthersHaveLeftWith) {
   LaneJob job{three_hosts()};
   job.all_arrive(0);

@@ -31,7 +31,8 @@ Huddle::Huddle(NodeLink& link, RankLanes& lanes)
              .expect = [this](const LaneAddress& from) { std::ignore = lanes_.open(from); },
              .send = [this](const LaneAddress& to,
                             const LaneNote& note) { has_lanes_ ? lanes_.send(to, note) : void(); },
-             .announce = [this](const LaneAddress& to) { lanes_.hold(lanes_.open(to)); }}) {}
+             .announce = [this](const LaneAddress& to) { lanes_.hold(lanes_.open(to)); },
+             .round_trip = [this] { return has_lanes_ ? lanes_.round_trip() : Duration{}; }}) {}
 
 Board Huddle::board() const {
   return Board{{reinterpret_cast<Board::Place*>(&header() + 1), ranks_ * Board::places_a_rank}};

@@ -3,10 +3,8 @@
 #pragma once
 
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include <cstdint>
-#include <string>
 
 #include "client/lanes/own_socket.h"
 
@@ -28,17 +26,14 @@ class LaneBell {
       ::sendto(fd(), "", 0, MSG_NOSIGNAL, reinterpret_cast<const sockaddr*>(&place), sizeof place);
   }
 
-  /// Takes one ring away.
-  void hear() const {
-    if (char none = 0; socket_.intact()) ::recv(fd(), &none, sizeof none, 0);
+  /// Takes one ring away. False if the program has closed the bell.
+  bool hear() const {  // NOLINT(modernize-use-nodiscard)
+    char none = 0;
+    return socket_.intact() && (::recv(fd(), &none, sizeof none, 0), true);
   }
 
  private:
-  static sockaddr_un place_of(std::uint64_t name) {
-    sockaddr_un place{.sun_family = AF_UNIX};
-    ("fdsm-bell-" + std::to_string(name)).copy(&place.sun_path[1], sizeof place.sun_path - 1);
-    return place;
-  }
+  static sockaddr_un place_of(std::uint64_t name) { return abstract_place("fdsm-bell-", name); }
 
   OwnSocket socket_{Fd{::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)}};
 };

@@ -1,6 +1,7 @@
 #include "client/lanes/rank_lanes.h"
 
-#include "client/lanes/socket_lanes.h"
+#include "client/connection/process.h"
+#include "core/context.h"
 #include "wire/codec.h"
 
 namespace fdsm {
@@ -13,16 +14,25 @@ constexpr std::size_t machine_word = 1;
 }  // namespace
 
 bool RankLanes::start() {
-  if (std::exchange(started_, true)) return rings_ || sockets_;
+  if (std::exchange(started_, true)) return rings_ || far_;
   address_.name = random_name();
-  if (link_.neighbourhood().machine != 0) rings_ = RingLanes::create();
+  if (neighbourhood_.machine != 0) rings_ = RingLanes::create();
   if (rings_) {
     address_.way = rings_->address().way;
-    address_.way[machine_word] = link_.neighbourhood().machine;
+    address_.way[machine_word] = neighbourhood_.machine;
   }
-  sockets_ = make_socket_lanes(link_.neighbourhood().host, address_, rings_ ? &rings_->bell() : nullptr);
-  if (sockets_) address_ = sockets_->address();
-  return rings_ || sockets_;
+  if (std::unique_ptr<Sockets> sockets = Sockets::listen(neighbourhood_.host, address_)) {
+    address_ = sockets->address();
+    std::uint64_t name = ::geteuid();
+    for (const std::uint64_t part : {neighbourhood_.machine, cluster_.id, cluster_.first_host})
+      name = scramble(name ^ part);
+    if (rings_)
+      trunks_ = std::make_unique<Trunks>(*rings_, address_.name,
+                                         Porter::Post{name, neighbourhood_.host, roster_.distance},
+                                         neighbourhood_.shortest_trunk);
+    far_ = std::make_unique<FarLanes>(std::move(sockets), trunks_.get());
+  }
+  return rings_ || far_;
 }
 
 Lanes::Lane RankLanes::open(const LaneAddress& other) {
@@ -30,14 +40,14 @@ Lanes::Lane RankLanes::open(const LaneAddress& other) {
     uses_rings_ = true;
     return rings_->open(other);
   }
-  if (!sockets_) return nowhere;
+  if (!far_) return nowhere;
   uses_sockets_ = true;
-  return Lane{raw(sockets_->open(other)) | by_socket};
+  return Lane{raw(far_->open(other)) | by_socket};
 }
 
 void RankLanes::send(Lane lane, const LaneRecord& record, const Payload& payload) {
   if (raw(lane) < by_socket) return rings_->send(lane, record, payload);
-  if (lane != nowhere) sockets_->send(Lane{raw(lane) - by_socket}, record, payload);
+  if (lane != nowhere) far_->send(Lane{raw(lane) - by_socket}, record, payload);
 }
 
 void RankLanes::send(const LaneAddress& to, const LaneNote& note) {
@@ -48,19 +58,21 @@ void RankLanes::send(const LaneAddress& to, const LaneNote& note) {
 
 void RankLanes::forget(std::span<const std::byte> bytes) {
   if (uses_rings_) rings_->forget(bytes);
+  if (uses_sockets_) far_->forget(bytes);
 }
 
 void RankLanes::hold(Lane lane) {
-  if (raw(lane) >= by_socket && lane != nowhere) sockets_->hold(Lane{raw(lane) - by_socket});
+  if (raw(lane) >= by_socket && lane != nowhere) far_->hold(Lane{raw(lane) - by_socket});
 }
 
 void RankLanes::hold_none() {
-  if (uses_sockets_) sockets_->hold_none();
+  if (uses_sockets_) far_->hold_none(), flush();
 }
 
 void RankLanes::flush() {
   if (uses_rings_) rings_->flush();
-  if (uses_sockets_ && !holds_packets_) sockets_->flush();
+  if (!uses_sockets_ || holds_packets_) return;
+  far_->flush(roster_.beat.load(std::memory_order_relaxed));
 }
 
 void RankLanes::release_packets() {
@@ -70,10 +82,18 @@ void RankLanes::release_packets() {
 
 void RankLanes::fetch(std::vector<Arrival>& arrivals) {
   const std::size_t first = arrivals.size();
-  if (uses_sockets_) sockets_->receive(arrivals);
+  from_rings_.clear();
+  if (uses_sockets_) far_->receive(arrivals);
+  if (uses_rings()) rings_->receive(from_rings_);
+  std::erase_if(from_rings_, [&](const Arrival& arrival) {
+    wire::Bytes pouch;
+    if (!trunks_ || !trunks_->hear(arrival, pouch)) return false;
+    if (!pouch.empty()) far_->take_from_trunk(pouch, arrivals);
+    return true;
+  });
   for (Arrival& arrival : std::span{arrivals}.subspan(first))
     arrival.lane = Lane{raw(arrival.lane) | by_socket};
-  if (uses_rings_) rings_->receive(arrivals);
+  arrivals.insert(arrivals.end(), from_rings_.begin(), from_rings_.end());
   std::erase_if(arrivals, [&](const Arrival& arrival) {
     if (arrival.record.kind != LaneRecord::Kind::meeting) return false;
     if (wire::Decoder{arrival.bytes}.decode(notes_.emplace_back()) != nullptr) notes_.pop_back();
@@ -97,7 +117,11 @@ void RankLanes::receive_notes() {
 
 void RankLanes::sleep(Duration most) {
   if (rings_ && !uses_sockets_) return rings_->sleep(most);
-  if (sockets_) uses_rings_ ? rings_->sleep_in(*sockets_, most) : sockets_->sleep(most);
+  if (!far_) return;
+  if (!uses_rings()) return far_->sockets().sleep(most, {});
+  pollfd bell{.fd = rings_->bell().fd(), .events = POLLIN};
+  rings_->sleep_in([&] { far_->sockets().sleep(most, {&bell, 1}); });
+  if (bell.revents != 0) rings_->bell().hear();
 }
 
 }  // namespace fdsm

@@ -2,16 +2,19 @@
 // meetings share them, and so share packets.
 #pragma once
 
-#include "client/connection/node_link.h"
+#include "channel/handshake.h"
+#include "client/lanes/far_lanes.h"
 #include "client/lanes/ring_lanes.h"
 #include "collective/lane_meetings.h"
-#include "wire/buffer.h"
+#include "core/roster.h"
 
 namespace fdsm {
 
 class RankLanes final : public Lanes {
  public:
-  explicit RankLanes(const NodeLink& link) : link_(link) {}
+  /// The ranks of one `cluster` and machine share their trunks.
+  RankLanes(const Neighbourhood& neighbourhood, ClusterName cluster, const Roster& roster)
+      : neighbourhood_(neighbourhood), cluster_(cluster), roster_(roster) {}
 
   /// For one thread at a time. False if another has them.
   [[nodiscard]] bool take() { return !taken_.exchange(true); }
@@ -26,7 +29,9 @@ class RankLanes final : public Lanes {
   /// and giving up costs round trips too. See journal/runs/hundred-nodes.md.
   [[nodiscard]] Duration patience(Duration nearby) const { return nearby + 64 * distance(); }
   /// The node's round trip to other machines.
-  [[nodiscard]] Duration distance() const { return link_.channel().roster.distance; }
+  [[nodiscard]] Duration distance() const { return roster_.distance; }
+  /// The wire's own, which no load on the machines lengthens. Zero until it is known.
+  [[nodiscard]] Duration round_trip() const { return far_ ? far_->round_trip() : Duration{}; }
 
   void send(const LaneAddress& to, const LaneNote& note);
   /// As receive(), which gets the other records later.
@@ -44,7 +49,7 @@ class RankLanes final : public Lanes {
   void hold_none() override;
   void flush() override;
   void receive(std::vector<Arrival>& arrivals) override;
-  [[nodiscard]] bool sending() const override { return uses_sockets_ && sockets_->sending(); }
+  [[nodiscard]] bool sending() const override { return uses_sockets_ && far_->sockets().sending(); }
   void sleep(Duration most) override;
 
  private:
@@ -54,20 +59,25 @@ class RankLanes final : public Lanes {
     std::vector<std::byte> bytes;
   };
 
+  [[nodiscard]] bool uses_rings() const { return uses_rings_ || (trunks_ && trunks_->joined()); }
   void fetch(std::vector<Arrival>& arrivals);
 
-  const NodeLink& link_;
+  Neighbourhood neighbourhood_;
+  ClusterName cluster_;
+  const Roster& roster_;
   std::atomic<bool> taken_{false};
   bool started_ = false;
   LaneAddress address_;
   std::unique_ptr<RingLanes> rings_;
-  std::unique_ptr<Lanes> sockets_;
+  std::unique_ptr<Trunks> trunks_;
+  std::unique_ptr<FarLanes> far_;
   bool uses_rings_ = false;
   bool uses_sockets_ = false;
   bool holds_packets_ = false;
   wire::Buffer encoded_;
   std::vector<LaneNote> notes_;
   std::vector<Arrival> fetched_;
+  std::vector<Arrival> from_rings_;
   std::vector<Kept> kept_;
   std::vector<Kept> handed_out_;
 };

@@ -127,6 +127,14 @@ void RingLanes::send(Lane lane, const LaneRecord& record, const Payload& payload
   if (entry.bytes > page_size) ring.written.store(peer.written, std::memory_order_release);
 }
 
+// A payload that would wrap passes over the ring's end.
+bool RingLanes::has_room(Lane lane, std::size_t bytes) {
+  Peer& peer = peers_[raw(lane)];
+  const std::uint64_t needed = peer.written + 2 * (bytes / sizeof(Entry) + 2);
+  if (peer.out != nullptr && needed > peer.room_until) peer.room_until = peer.out->read + Ring::size;
+  return peer.out != nullptr && needed <= peer.room_until;
+}
+
 // A sleeper says so and then looks at its rings.
 void RingLanes::flush() {
   if (std::ranges::none_of(peers_, &Peer::unflushed)) return;
@@ -163,8 +171,8 @@ void RingLanes::receive(std::vector<Arrival>& arrivals) {
   for (Peer& peer : peers_) {
     if (peer.in == nullptr) continue;
     const std::uint64_t written = peer.in->written.load(std::memory_order_acquire);
-    if (written == peer.read) continue;
-    peer.in->read.store(peer.read, std::memory_order_release);
+    if (std::exchange(peer.released, peer.read) != peer.read)
+      peer.in->read.store(peer.read, std::memory_order_release);
     while (peer.read < written) {
       const Entry& entry = peer.in->entries[peer.read % Ring::size];
       const std::byte* const bytes =
@@ -189,8 +197,8 @@ void RingLanes::sleep(Duration most) {
   own_.outbox().asleep = awake;
 }
 
-void RingLanes::sleep_in(Lanes& other, Duration most) {
-  if (lie_down(on_bell)) other.sleep(most);
+void RingLanes::sleep_in(const std::function<void()>& sleep) {
+  if (lie_down(on_bell)) sleep();
   own_.outbox().asleep = awake;
 }
 

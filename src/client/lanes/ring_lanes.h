@@ -2,6 +2,7 @@
 // each of its peers, and with the pages that it has sent, which all their readers copy from one place.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -25,12 +26,14 @@ class RingLanes final : public Lanes {
   }
   /// A payload of edition zero is copied into the ring, and breaks the lane if there is no room.
   void send(Lane lane, const LaneRecord& record, const Payload& payload) override;
+  /// For payloads of edition zero that have so many bytes in all.
+  [[nodiscard]] bool has_room(Lane lane, std::size_t bytes);
   void forget(std::span<const std::byte> bytes) override;
   void flush() override;
   void receive(std::vector<Arrival>& arrivals) override;
   void sleep(Duration most) override;
-  /// The same, in lanes whose sleep the bell ends.
-  void sleep_in(Lanes& other, Duration most);
+  /// The same, by a call that the bell ends.
+  void sleep_in(const std::function<void()>& sleep);
   [[nodiscard]] const LaneBell& bell() const { return bell_; }
 
  private:
@@ -58,6 +61,7 @@ class RingLanes final : public Lanes {
     std::uint64_t written = 0;
     std::uint64_t room_until = 0;
     std::uint64_t read = 0;
+    std::uint64_t released = 0;  ///< As its ring says.
     std::uint32_t rings_seen = 0;
     bool unflushed = false;
   };

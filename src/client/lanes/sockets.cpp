@@ -1,12 +1,12 @@
 // The lower name dials, and numbers its connections. Each number has its own keys and is taken once, so no
 // nonce is used twice.
-#include "client/lanes/socket_lanes.h"
+#include "client/lanes/sockets.h"
 
-#include <poll.h>
-
+#include <bit>
 #include <deque>
 #include <list>
 
+#include "client/lanes/own_socket.h"
 #include "system/clock.h"
 #include "wire/sealed_frame.h"
 
@@ -16,10 +16,9 @@ namespace {
 /// The program needs descriptors too.
 constexpr std::size_t most_connections = 192;
 constexpr std::size_t most_callers = 64;
-/// So much is sealed and sent at once, so that the other end works on it while the rest is encrypted.
+/// So much is sent at once, so that the other end works on it while the rest is encrypted.
 constexpr std::size_t full_frame = 64 << 10;
 constexpr std::size_t least_read = 16 << 10;
-constexpr std::size_t longest_trimmed = 4 * page_size;
 constexpr Duration stall = std::chrono::milliseconds{10};
 /// It doubles with each connection that brings nothing.
 constexpr Duration first_redial = std::chrono::milliseconds{10};
@@ -47,13 +46,6 @@ struct LaneHello {
   std::array<std::byte, wire::Cipher::tag_size> empty_frame;
 };
 
-/// Its size is a multiple of the cipher's block.
-struct alignas(16) RecordHead {
-  LaneRecord record;
-  std::uint32_t bytes = 0;
-  std::uint32_t zeros = 0;  ///< They follow those, and are not sent.
-};
-
 std::unique_ptr<OwnSocket> own_stream(Fd socket) {
   const int on = 1;
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
@@ -61,14 +53,14 @@ std::unique_ptr<OwnSocket> own_stream(Fd socket) {
   return std::make_unique<OwnSocket>(std::move(socket));
 }
 
-/// A small strip is padded to a page, which would take three packets of an ordinary network.
-std::size_t zeros_ending(wire::Bytes bytes) {
-  static constexpr std::array<std::byte, 64> line{};
-  std::size_t zeros = 0;
-  while (bytes.size() <= longest_trimmed && zeros + line.size() <= bytes.size() &&
-         std::memcmp(bytes.last(zeros + line.size()).data(), line.data(), line.size()) == 0)
-    zeros += line.size();
-  return zeros;
+/// The C library's tcp_info ends before this field. Zero if there is no sample yet.
+Duration least_round_trip(int socket) {
+  constexpr std::size_t tcpi_min_rtt = 37;
+  std::array<std::uint32_t, tcpi_min_rtt + 1> info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, info.data(), &size) != 0 || info.back() == UINT32_MAX)
+    return {};
+  return std::chrono::microseconds{info.back()};
 }
 
 bool is_just_busy() { return errno == EAGAIN || errno == EINTR; }
@@ -90,9 +82,10 @@ class SocketLane {
 
   [[nodiscard]] std::uint64_t name() const { return other_.name; }
   [[nodiscard]] bool awaits_call() const { return possible_ && own_.name > other_.name && !socket_; }
-  [[nodiscard]] bool sending() const { return sent_ < sealed_; }
-  /// More than shares a packet or two.
-  [[nodiscard]] bool has_much() const { return out_.size() > sealed_ + longest_trimmed; }
+  [[nodiscard]] bool sending() const { return sent_ < out_.size(); }
+  [[nodiscard]] Sockets::Condition condition() const {
+    return {socket_ ? number_ : 0, socket_ && messages_ != 0, round_trip_};
+  }
   /// Nobody should wait for one that a firewall holds up, or whose other end has stopped.
   [[nodiscard]] bool draining() const { return sending() && boot_time() - moved_at_ < stall; }
   [[nodiscard]] pollfd wanted() const {
@@ -122,7 +115,6 @@ class SocketLane {
       return fail();
     use(own_stream(std::move(socket)));
     out_.append(&hello, sizeof hello);
-    sealed_ = out_.size();
   }
 
   void take_call(const LaneHello& hello, std::unique_ptr<OwnSocket> socket) {
@@ -140,45 +132,29 @@ class SocketLane {
     use(std::move(socket));
   }
 
-  void add(const LaneRecord& record, wire::Bytes bytes) {
+  void add(wire::Bytes head, wire::Bytes body) {
     if (failed_) return;
-    if (out_.size() + bytes.size() > most_queued) return fail();
-    const std::size_t zeros = zeros_ending(bytes);
-    bytes = bytes.first(bytes.size() - zeros);
-    const RecordHead head{record, static_cast<std::uint32_t>(bytes.size()),
-                          static_cast<std::uint32_t>(zeros)};
-    plain_.append(&head, sizeof head);
-    if (bytes.size() <= page_size) {
-      plain_.append(bytes.data(), bytes.size());
-    } else if (!encrypt_plain() || !wire::add_to_frame(out_, sealed_, *ours_, bytes)) {
+    const std::size_t start = out_.size();
+    if (start + head.size() + body.size() > most_queued || !wire::add_to_frame(out_, start, *ours_, head) ||
+        (!body.empty() && !wire::add_to_frame(out_, start, *ours_, body)) ||
+        !wire::seal_frame(out_, start, *ours_))
       return fail();
-    }
-    if (out_.size() - sealed_ + plain_.size() >= full_frame) flush();
-  }
-
-  void flush() {
-    if (!encrypt_plain()) return fail();
-    if (out_.size() > sealed_) {
-      if (!wire::seal_frame(out_, sealed_, *ours_)) return fail();
-      sealed_ = out_.size();
-      write();
-    }
+    if (out_.size() - sent_ >= full_frame) write();
   }
 
   void write() {
     if (!socket_ || !sending()) return;
     if (!socket_->intact()) return fail();
-    const ssize_t count = ::send(socket_->fd(), out_.data() + sent_, sealed_ - sent_, MSG_NOSIGNAL);
+    const ssize_t count = ::send(socket_->fd(), out_.data() + sent_, out_.size() - sent_, MSG_NOSIGNAL);
     if (count < 0) return is_just_busy() ? void() : fail();
     sent_ += static_cast<std::size_t>(count);
     if (sent_ < out_.size()) return void(moved_at_ = boot_time());
     out_.clear(SIZE_MAX);
-    sent_ = sealed_ = 0;
+    sent_ = 0;
   }
 
-  void read(Lanes::Lane self, std::vector<Lanes::Arrival>& arrivals) {
+  void read(Lanes::Lane self, std::vector<Sockets::Message>& messages) {
     if (!socket_ || !socket_->intact()) return fail();
-    padded_in_use_ = 0;
     in_.drop_front(std::exchange(opened_, 0));
     for (std::size_t room = least_read;; room *= 4) {
       room = std::max(room, in_.spare());
@@ -194,7 +170,9 @@ class SocketLane {
       if (size > rest.size()) return;
       const auto plain =
           wire::open_frame(rest.first(size), *theirs_, in_.data() + opened_ + sizeof(wire::FrameLength));
-      if (!plain || !split(*plain, self, arrivals)) return fail();
+      if (!plain) return fail();
+      messages.push_back({self, *plain});
+      if (std::has_single_bit(++messages_) && socket_) round_trip_ = least_round_trip(socket_->fd());
       opened_ += size;
       redial_pause_ = first_redial;
     }
@@ -205,68 +183,41 @@ class SocketLane {
     if (own_.name < other_.name) redial_at_ = boot_time() + redial_pause_;
     socket_.reset();
     out_.clear();
-    plain_.clear();
-    sent_ = sealed_ = 0;
+    sent_ = 0;
   }
 
  private:
-  bool encrypt_plain() {
-    const bool done = plain_.size() == 0 || wire::add_to_frame(out_, sealed_, *ours_, plain_.bytes());
-    plain_.clear(SIZE_MAX);
-    return done;
-  }
-
   void use(std::unique_ptr<OwnSocket> socket) {
     socket_ = std::move(socket);
     failed_ = false;
     redial_at_ = never;
     opened_ = in_.size();
-  }
-
-  bool split(wire::Bytes plain, Lanes::Lane self, std::vector<Lanes::Arrival>& arrivals) {
-    for (RecordHead head; plain.size() >= sizeof head; plain = plain.subspan(sizeof head + head.bytes)) {
-      std::memcpy(static_cast<void*>(&head), plain.data(), sizeof head);
-      if (head.bytes > plain.size() - sizeof head || head.zeros > longest_trimmed) return false;
-      const wire::Bytes sent = plain.subspan(sizeof head, head.bytes);
-      arrivals.push_back({self, head.record, head.zeros == 0 ? sent : pad(sent, head.zeros)});
-    }
-    return plain.empty();
-  }
-
-  wire::Bytes pad(wire::Bytes bytes, std::size_t zeros) {
-    if (padded_in_use_ == padded_.size()) padded_.emplace_back();
-    std::vector<std::byte>& whole = padded_[padded_in_use_++];
-    whole.resize(bytes.size() + zeros);
-    std::memcpy(whole.data(), bytes.data(), bytes.size());
-    std::memset(&whole[bytes.size()], 0, zeros);
-    return whole;
+    messages_ = 0;
   }
 
   LaneAddress own_;
   LaneAddress other_;
   bool possible_;
-  bool failed_;               ///< Records are dropped until there is a new connection.
+  bool failed_;               ///< Messages are dropped until there is a new connection.
   std::uint64_t number_ = 0;  ///< The lowest that the next may have.
   Time redial_at_ = never;
   Duration redial_pause_ = first_redial;
   std::unique_ptr<wire::Cipher> ours_ = cipher_for(own_, other_, 0);
   std::unique_ptr<wire::Cipher> theirs_ = cipher_for(other_, own_, 0);
   std::unique_ptr<OwnSocket> socket_;
-  wire::Buffer plain_;  ///< Small records, which share one call of the cipher.
   wire::Buffer out_;
   std::size_t sent_ = 0;
-  std::size_t sealed_ = 0;  ///< An unfinished frame follows.
   Time moved_at_{};
   wire::Buffer in_;
-  std::size_t opened_ = 0;  ///< The last arrivals point into so much of it, and into these.
-  std::vector<std::vector<std::byte>> padded_;
-  std::size_t padded_in_use_ = 0;
+  std::size_t opened_ = 0;      ///< The last messages point into so much of it.
+  std::uint64_t messages_ = 0;  ///< That have come on this connection.
+  Duration round_trip_{};
 };
 
-class SocketLanes final : public Lanes {
+class SealedSockets final : public Sockets {
  public:
-  SocketLanes(Fd listener, const LaneAddress& address, const LaneBell* bell)
-      : listener_(std::move(listener)), address_(address), bell_(bell) {}
+  SealedSockets(Fd listener, const LaneAddress& address)
+      : listener_(std::move(listener)), address_(address) {}
 
   [[nodiscard]] LaneAddress address() const override { return address_; }
 
@@ -279,36 +230,30 @@ class SocketLanes final : public Lanes {
     return Lane{index};
   }
 
-  void send(Lane lane, const LaneRecord& record, const Payload& payload) override {
-    lanes_.at(raw(lane)).add(record, payload.bytes);
-    if (record.kind == LaneRecord::Kind::meeting) urgent_.push_back(lane), std::erase(held_, lane);
-  }
+  void send(Lane lane, wire::Bytes head, wire::Bytes body) override { lanes_.at(raw(lane)).add(head, body); }
+  void flush(Lane lane) override { lanes_.at(raw(lane)).write(); }
 
-  void hold(Lane lane) override { held_.push_back(lane); }
-  void hold_none() override {
-    if (!held_.empty()) held_.clear(), flush();
-  }
-
-  void flush() override {
-    for (const Lane lane : urgent_) lanes_[raw(lane)].flush();
-    urgent_.clear();
-    for (std::uint32_t index = 0; index < lanes_.size(); ++index) {
-      if (lanes_[index].has_much() || std::ranges::count(held_, Lane{index}) == 0) lanes_[index].flush();
-    }
-  }
-
-  void receive(std::vector<Arrival>& arrivals) override {
+  void receive(std::vector<Message>& messages) override {
     std::ranges::for_each(lanes_, &SocketLane::redial);
-    if (wait({}) <= 0 && callers_.empty()) return;
+    list_wanted();
+    if (::poll(wanted_.data(), wanted_.size(), 0) <= 0 && callers_.empty()) return;
     for (std::uint32_t index = 0; index < lanes_.size(); ++index) {
       if ((wanted_[index].revents & POLLOUT) != 0) lanes_[index].write();
-      if ((wanted_[index].revents & ~POLLOUT) != 0) lanes_[index].read(Lane{index}, arrivals);
+      if ((wanted_[index].revents & ~POLLOUT) != 0) lanes_[index].read(Lane{index}, messages);
     }
     if (wanted_.size() > lanes_.size()) take_calls();
   }
 
   [[nodiscard]] bool sending() const override { return std::ranges::any_of(lanes_, &SocketLane::draining); }
-  void sleep(Duration most) override { wait(most); }
+  [[nodiscard]] Condition condition(Lane lane) const override { return lanes_[raw(lane)].condition(); }
+
+  void sleep(Duration most, std::span<pollfd> also) override {
+    list_wanted();
+    wanted_.insert(wanted_.end(), also.begin(), also.end());
+    const timespec limit = to_timespec(std::max(most, Duration{}));
+    ::ppoll(wanted_.data(), wanted_.size(), &limit, nullptr);
+    std::ranges::copy(std::span{wanted_}.last(also.size()), also.begin());
+  }
 
  private:
   struct Caller {
@@ -322,7 +267,7 @@ class SocketLanes final : public Lanes {
   }
 
   // Unlike epoll, this leaves nothing on the sockets that each sender would have to wake.
-  int wait(Duration most) {
+  void list_wanted() {
     wanted_.clear();
     for (const SocketLane& lane : lanes_) wanted_.push_back(lane.wanted());
     if (std::ranges::any_of(lanes_, &SocketLane::awaits_call)) {
@@ -332,12 +277,6 @@ class SocketLanes final : public Lanes {
           wanted_.push_back({.fd = caller.socket->fd(), .events = POLLIN});
       }
     }
-    if (most <= Duration{}) return ::poll(wanted_.data(), wanted_.size(), 0);
-    const timespec limit = to_timespec(most);
-    if (bell_ != nullptr) wanted_.push_back({.fd = bell_->fd(), .events = POLLIN});
-    const int ready = ::ppoll(wanted_.data(), wanted_.size(), &limit, nullptr);
-    if (bell_ != nullptr && wanted_.back().revents != 0) bell_->hear();
-    return ready;
   }
 
   void take_calls() {
@@ -368,17 +307,14 @@ class SocketLanes final : public Lanes {
 
   OwnSocket listener_;
   LaneAddress address_;
-  const LaneBell* bell_;
   std::deque<SocketLane> lanes_;
-  std::vector<Lane> urgent_;  ///< What waits in these has further hops to make.
-  std::vector<Lane> held_;
   std::list<Caller> callers_;
   std::vector<pollfd> wanted_;
 };
 
 }  // namespace
 
-std::unique_ptr<Lanes> make_socket_lanes(const HostAddress& host, LaneAddress base, const LaneBell* bell) {
+std::unique_ptr<Sockets> Sockets::listen(const HostAddress& host, LaneAddress base) {
   if (host == HostAddress{} || !wire::Cipher::available()) return nullptr;
   const SocketAddress place{Endpoint{host}};
   Fd listener = tcp_socket(place.any.sa_family);
@@ -389,7 +325,7 @@ std::unique_ptr<Lanes> make_socket_lanes(const HostAddress& host, LaneAddress ba
     return nullptr;
   way.end = own_end(listener.get());
   std::memcpy(&base.way[SocketWay::first_word], &way, sizeof way);
-  return std::make_unique<SocketLanes>(std::move(listener), base, bell);
+  return std::make_unique<SealedSockets>(std::move(listener), base);
 }
 
 }  // namespace fdsm
