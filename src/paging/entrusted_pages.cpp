@@ -11,7 +11,7 @@ Roster* SharedPages::roster(ProcessId process) {
 
 bool SharedPages::may_entrust(ProcessId process, PageRun run, Access access) {
   const Mapper* const mapper = find(process);
-  return roster(process) != nullptr && mapper->roster->has_address && mapper->bit != PageTables::all_others &&
+  return roster(process) != nullptr && mapper->roster->has_address &&
          mapper->may_be_given(access == Access::write ? PageState::lent_writable : PageState::lent) &&
          !mapper->shut_out_of(run);
 }
@@ -62,7 +62,7 @@ void SharedPages::gate(ProcessId process, PageRun run) {
   if (may_entrust(process, run, Access::write)) {
     const Mapper& keeper = *find(process);
     keeper.roster->open_returned(run, [&](PageRun part) {
-      page_tables_.mapping(keeper.bit, part);
+      page_tables_.mapping(keeper.number, part);
       std::ignore = keeper.userfault.unprotect(part);
     });
   }

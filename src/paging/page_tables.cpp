@@ -1,31 +1,31 @@
 #include "paging/page_tables.h"
 
 #include <algorithm>
-#include <bit>
 #include <ranges>
 
 namespace fdsm {
 
-PageTables::Processes PageTables::add(Unmaps* unmaps) {
-  const Processes process = ~taken_ & (taken_ + 1);
-  if (process == all_others) return process;
-  taken_ |= process;
-  if (unmaps == nullptr) return process;
+PageTables::Process PageTables::add(Unmaps* unmaps) {
+  Process process{};
+  while (taken_.has(process)) process = Process{raw(process) + 1};
+  taken_.add(process);
+  ++processes_;
+  if (raw(process) == asked_.size()) asked_.emplace_back();
   // An earlier mapping of the same process may have left some undone.
-  const std::uint64_t count = unmaps->asked;
-  asked_.push_back({.process = process, .unmaps = unmaps, .count = count});
+  asked_[raw(process)] = {.unmaps = unmaps, .count = unmaps != nullptr ? unmaps->asked.load() : 0};
   return process;
 }
 
-void PageTables::remove(Processes process) {
-  if (process == all_others) return;
-  taken_ &= ~process;
-  std::erase_if(asked_, [&](const Asked& asked) { return asked.process == process; });
-  erase_if(stripes_, [&](auto& stripe) { return (stripe.second &= ~process) == 0; });
+void PageTables::remove(Process process) {
+  taken_.remove(process);
+  unmapping_.remove(process);
+  --processes_;
+  asked_[raw(process)] = {};
+  erase_if(stripes_, [&](auto& stripe) { return stripe.second.remove(process), stripe.second.empty(); });
   erase_if(pages_, [&](auto& page) {
-    page.second.users &= ~process;
-    page.second.former &= ~process;
-    return (page.second.mapped &= ~process) == 0 && page.second.users == 0 && page.second.former == 0;
+    Entry& entry = page.second;
+    for (ProcessSet* set : {&entry.mapped, &entry.former, &entry.users}) set->remove(process);
+    return entry.mapped.empty() && entry.users.empty() && entry.former.empty();
   });
 }
 
@@ -42,33 +42,33 @@ void PageTables::split(std::uint64_t stripe) {
   stripes_.erase(whole);
 }
 
-void PageTables::mapping(Processes process, PageRun run) {
+void PageTables::mapping(Process process, PageRun run) {
   for_each_stripe(run, [&](PageRun part, std::uint64_t stripe) {
     const auto whole = stripes_.find(stripe);
-    if (whole != stripes_.end() && (whole->second & process) == process) return;
+    if (whole != stripes_.end() && whole->second.has(process)) return;
     if (part.count == stripe_pages &&
         (whole != stripes_.end() ||
          std::ranges::none_of(part.pages(), [&](PageId page) { return pages_.contains(page); })))
-      return void(stripes_[stripe] |= process);
+      return stripes_[stripe].add(process);
     split(stripe);
     for (const PageId page : part.pages()) {
       Entry& entry = pages_[page];
-      entry.mapped |= process;
+      entry.mapped.add(process);
       entry.mapped_at = clock_;
     }
   });
 }
 
-PageTables::Processes PageTables::mapped_in(PageRun run) {
-  Processes all = 0;
+ProcessSet PageTables::mapped_in(PageRun run) {
+  ProcessSet all;
   for_each_stripe(run, [&](PageRun part, std::uint64_t stripe) {
     if (const auto whole = stripes_.find(stripe); whole != stripes_.end()) return void(all |= whole->second);
-    const Processes first = mapped(part.first);
-    bool alike = part.count == stripe_pages && first != 0;
+    const ProcessSet first = mapped(part.first);
+    bool alike = part.count == stripe_pages && !first.empty();
     for (const PageId page : part.pages()) {
-      const Entry entry = find(page);
+      const Entry& entry = find(page);
       all |= entry.mapped;
-      alike = alike && entry.mapped == first && entry.former == 0 && entry.users == 0;
+      alike = alike && entry.mapped == first && entry.former.empty() && entry.users.empty();
     }
     if (!alike) return;
     for (const PageId page : part.pages()) pages_.erase(page);
@@ -84,15 +84,15 @@ void PageTables::punched(PageRun run) {
   for (std::uint64_t i = 0; i < run.count; ++i) {
     const auto page = pages_.find(PageId{raw(run.first) + i});
     if (page == pages_.end()) continue;
-    page->second.mapped = page->second.former = 0;
+    page->second.mapped = page->second.former = {};
     // Among several processes, the wrong one would get the page next, and it would need a hole again.
-    if (page->second.users == 0 || std::popcount(taken_) < 2) pages_.erase(page);
+    if (page->second.users.empty() || processes_ < 2) pages_.erase(page);
   }
 }
 
-void PageTables::ask_to_unmap(Processes process, std::span<const PageId> pages, bool at_unlock) {
-  const auto asked = std::ranges::find(asked_, process, &Asked::process);
-  if (asked == asked_.end()) return;
+void PageTables::ask_to_unmap(Process process, std::span<const PageId> pages, bool at_unlock) {
+  Asked* const asked = &asked_[raw(process)];
+  if (asked->unmaps == nullptr) return;
   for (const PageId page : pages) split(raw(page) / stripe_pages);
   ++clock_;
   for (std::size_t next = 0; next < pages.size() && asked->open.size() < Unmaps::capacity;) {
@@ -100,26 +100,28 @@ void PageTables::ask_to_unmap(Processes process, std::span<const PageId> pages, 
     for (; next < pages.size() && run.count < Unmaps::longest_run &&
            raw(pages[next]) == raw(run.first) + run.count;
          ++next, ++run.count)
-      pages_[pages[next]].users |= process;
+      pages_[pages[next]].users.add(process);
     asked->unmaps->runs[asked->count++ % Unmaps::capacity] = run;
     asked->open.push_back({run, clock_});
+    unmapping_.add(process);
   }
   asked->unmaps->asked.store(asked->count, std::memory_order_release);
   if (at_unlock) asked->unmaps->at_unlock = true;
 }
 
 void PageTables::mappings_done() {
-  for (Asked& asked : asked_) {
-    if (asked.open.empty()) continue;
+  unmapping_.for_each([&](Process process) {
+    Asked& asked = asked_[raw(process)];
     std::atomic_thread_fence(std::memory_order_seq_cst);
     const std::uint64_t ahead = asked.count - std::min(asked.count, asked.unmaps->begun.load());
     ++clock_;
     for (Ask& ask : asked.open | std::views::reverse | std::views::take(ahead)) ask.at = clock_;
-  }
+  });
 }
 
 void PageTables::catch_up() {
-  for (Asked& asked : asked_) {
+  ProcessSet{unmapping_}.for_each([&](Process process) {
+    Asked& asked = asked_[raw(process)];
     const std::uint64_t done = asked.unmaps->done.load(std::memory_order_acquire);
     for (; !asked.open.empty() && asked.count - asked.open.size() < done; asked.open.pop_front()) {
       const auto& [run, asked_at] = asked.open.front();
@@ -127,31 +129,38 @@ void PageTables::catch_up() {
         const auto page = pages_.find(PageId{raw(run.first) + i});
         // If it was mapped since then, that may have been after the unmapping too.
         if (page == pages_.end() || page->second.mapped_at >= asked_at) continue;
-        page->second.former |= page->second.mapped & asked.process;
-        page->second.mapped &= ~asked.process;
+        if (page->second.mapped.has(process)) page->second.former.add(process);
+        page->second.mapped.remove(process);
       }
     }
-  }
+    if (asked.open.empty()) unmapping_.remove(process);
+  });
 }
 
-bool PageTables::unmapping(Processes process) const {
-  const auto asked = std::ranges::find(asked_, process, &Asked::process);
-  return asked != asked_.end() && asked->unmaps->under_way.load(std::memory_order_acquire);
+bool PageTables::unmapping(Process process) const {
+  const Unmaps* const unmaps = asked_[raw(process)].unmaps;
+  return unmaps != nullptr && unmaps->under_way.load(std::memory_order_acquire);
 }
 
-PageTables::Entry PageTables::find(PageId page) const {
-  if (const auto found = pages_.find(page); found != pages_.end()) return found->second;
+const PageTables::Entry& PageTables::find(PageId page) const {
+  static const Entry none;
+  const auto found = pages_.find(page);
+  return found != pages_.end() ? found->second : none;
+}
+
+const ProcessSet& PageTables::mapped(PageId page) const {
+  if (const auto found = pages_.find(page); found != pages_.end()) return found->second.mapped;
+  static const ProcessSet none;
   const auto whole = stripes_.find(raw(page) / stripe_pages);
-  return {.mapped = whole != stripes_.end() ? whole->second : 0};
+  return whole != stripes_.end() ? whole->second : none;
 }
 
-PageTables::Processes PageTables::mapped(PageId page) const { return find(page).mapped; }
-
-PageTables::Processes PageTables::seen_by(PageId page) const {
-  const Entry entry = find(page);
-  return entry.mapped | entry.former;
+ProcessSet PageTables::seen_by(PageId page) const {
+  ProcessSet all = mapped(page);
+  all |= find(page).former;
+  return all;
 }
 
-PageTables::Processes PageTables::users(PageId page) const { return find(page).users; }
+const ProcessSet& PageTables::users(PageId page) const { return find(page).users; }
 
 }  // namespace fdsm
