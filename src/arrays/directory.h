@@ -21,7 +21,7 @@ inline constexpr std::uint64_t first_directory_page = 64;
 inline constexpr std::uint64_t directory_pages = 192;
 /// As many pages again hold the old names while a load replaces them.
 inline constexpr std::uint64_t first_aside_page = first_directory_page + directory_pages;
-static_assert(first_aside_page + directory_pages == Layout::control_pages);
+static_assert(first_aside_page + directory_pages <= Layout::control_pages);
 
 /// The stored form. A slot whose mark is zero is free, and so are all after it.
 struct Slot {

@@ -29,7 +29,7 @@ class Layout {
   static constexpr std::uint64_t most_shard_pages = 16384;
   static constexpr std::uint64_t program_lock_pages = 4096;
   static constexpr std::uint64_t control_lock_pages = 64;
-  static constexpr std::uint64_t control_pages = 448;
+  static constexpr std::uint64_t control_pages = 840;
 
   /// `founders` is the number of hosts at formatting.
   constexpr Layout(std::uint64_t block_pages, std::size_t founders)

@@ -16,14 +16,19 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t word_size = sizeof(std::uint64_t);
 constexpr std::size_t pages_per_roll = most_nodes * word_size / page_size;
-static_assert(first_roll_page + 3 * pages_per_roll + pages_per_roll / 2 <= erasures_page);
+/// A book has all rolls of `most_nodes` launchers.
+constexpr std::size_t pages_per_book = 3 * pages_per_roll + pages_per_roll / 2;
+static_assert(first_roll_page + pages_per_book <= erasures_page);
+static_assert(first_further_roll_page + most_ranks / most_nodes * pages_per_book <= Layout::control_pages);
 
 std::size_t word_size_of(Roll roll) { return roll == Roll::pulse ? word_size / 2 : word_size; }
 
 call::Wait word_of(const Connection& connection, Roll roll, NodeId host) {
-  const std::size_t byte = raw(host) * word_size_of(roll);
-  return {.page = connection.layout().control_page(first_roll_page + raw(roll) * pages_per_roll +
-                                                   byte / page_size),
+  const std::size_t book = raw(host) / most_nodes;
+  const std::uint64_t first =
+      book == 0 ? first_roll_page : first_further_roll_page + (book - 1) * pages_per_book;
+  const std::size_t byte = raw(host) % most_nodes * word_size_of(roll);
+  return {.page = connection.layout().control_page(first + raw(roll) * pages_per_roll + byte / page_size),
           .offset = static_cast<std::uint16_t>(byte % page_size)};
 }
 
@@ -56,7 +61,7 @@ Answer try_until_free(Connection& connection, LockName lock, Timeout patience) {
 /// Only a steward's word counts, either way. A call that times out may merely be slow.
 Tried<bool> has_a_launcher(Connection& connection, const JobRecord& record) {
   if (present_here(connection, record.run)) return true;
-  for (const NodeId host : members(record.launchers)) {
+  for (const NodeId host : launchers_of(record)) {
     const LockName lock = presence_lock(record.run, host);
     const Answer answer = connection.call(call::Lock{.name = lock, .tries = true}, lock_patience(connection));
     if (is_taken(answer)) return true;
@@ -76,15 +81,27 @@ Result<Fd> show_presence_here(const std::filesystem::path& folder, std::uint32_t
   return held;
 }
 
+std::vector<NodeId> stand_ins_for_hosts(std::uint32_t ranks) {
+  std::vector<NodeId> all(ranks);
+  for (std::uint32_t rank = 0; rank < ranks; ++rank) all[rank] = static_cast<NodeId>(rank);
+  return all;
+}
+
+std::vector<NodeId> launchers_of(const JobRecord& record) {
+  const bool overflows = record.unlaunched && record.launchers.all();
+  return overflows ? stand_ins_for_hosts(record.ranks) : members(record.launchers);
+}
+
 LockName presence_lock(std::uint32_t run, NodeId host) {
-  constexpr std::uint32_t runs_told_apart = 1 << 16;
+  constexpr std::uint32_t runs_told_apart = (1 << 16) - 1;
+  constexpr std::size_t places = most_ranks + 1;
   // A host also waits for the next one's lock. On the same page, that takes no lease from five more keepers.
   constexpr std::size_t neighbours = 8;
   constexpr std::size_t pages = Layout::control_lock_pages;
-  static_assert(most_nodes % (neighbours * pages) == 0);
+  static_assert(places % (neighbours * pages) == 0);
   const std::size_t stretch = raw(host) / neighbours;
   const std::size_t place = (stretch / pages * neighbours + raw(host) % neighbours) * pages + stretch % pages;
-  return {LockSpace::control, static_cast<std::uint32_t>((1 + run % runs_told_apart) * most_nodes + place)};
+  return {LockSpace::control, static_cast<std::uint32_t>((1 + run % runs_told_apart) * places + place)};
 }
 
 Timeout lock_patience(const Connection& connection) {
@@ -97,7 +114,7 @@ Tried<JobRecord> close_abandoned(Connection& connection, const JobRecord& record
 
 Tried<bool> is_abandoned(Connection& connection, const JobRecord& record, Timeout patience) {
   if (!record.active() || present_here(connection, record.run)) return false;
-  for (const NodeId host : members(record.launchers)) {
+  for (const NodeId host : launchers_of(record)) {
     const LockName lock = presence_lock(record.run, host);
     const Outcome outcome = try_until_free(connection, lock, patience).outcome;
     if (outcome != Outcome::ok && outcome != Outcome::holder_died)
@@ -155,11 +172,11 @@ Tried<std::uint64_t> await_answer(Connection& connection, Roll roll, NodeId host
   return ask(connection, word, timeout).map([](const Answer& answer) { return answer.value; });
 }
 
-Tried<> read_roll(Connection& connection, Roll roll, const NodeSet& hosts, Timeout timeout,
+Tried<> read_roll(Connection& connection, Roll roll, std::span<const NodeId> hosts, Timeout timeout,
                   const std::function<void(NodeId, std::uint64_t)>& take) {
   std::optional<PageId> loaded;
   SharedBytes bytes;
-  for (const NodeId host : members(hosts)) {
+  for (const NodeId host : hosts) {
     const call::Wait word = word_of(connection, roll, host);
     if (loaded != word.page) {
       const auto page = ask(connection, call::Read{word.page}, timeout);
@@ -174,11 +191,12 @@ Tried<> read_roll(Connection& connection, Roll roll, const NodeSet& hosts, Timeo
   return {};
 }
 
-Tried<NodeSet> yet_to_answer(Connection& connection, Roll roll, const NodeSet& hosts, std::uint64_t value,
-                             Timeout timeout) {
-  NodeSet silent;
-  JOB_TRY(read_roll(connection, roll, hosts, timeout,
-                    [&](NodeId host, std::uint64_t answer) { silent[raw(host)] = answer < value; }));
+Tried<std::vector<NodeId>> yet_to_answer(Connection& connection, Roll roll, std::span<const NodeId> hosts,
+                                         std::uint64_t value, Timeout timeout) {
+  std::vector<NodeId> silent;
+  JOB_TRY(read_roll(connection, roll, hosts, timeout, [&](NodeId host, std::uint64_t answer) {
+    if (answer < value) silent.push_back(host);
+  }));
   return silent;
 }
 
@@ -190,9 +208,10 @@ Tried<> enlist(Connection& connection, std::uint32_t run, std::uint32_t rank, Ti
 Tried<std::vector<NodeId>> nodes_of_ranks(Connection& connection, const JobRecord& record, Timeout timeout) {
   if (!record.unlaunched) return placement(record);
   std::vector<NodeId> nodes;
-  JOB_TRY(read_roll(connection, Roll::arrived, record.launchers, timeout, [&](NodeId, std::uint64_t answer) {
-    nodes.push_back(static_cast<NodeId>(answer - arrival(record.run)));
-  }));
+  JOB_TRY(
+      read_roll(connection, Roll::arrived, launchers_of(record), timeout, [&](NodeId, std::uint64_t answer) {
+        nodes.push_back(static_cast<NodeId>(answer - arrival(record.run)));
+      }));
   return nodes;
 }
 

@@ -8,6 +8,11 @@
 
 namespace fdsm::job {
 
+/// In a run that is `unlaunched`, each rank stands for a host.
+[[nodiscard]] std::vector<NodeId> stand_ins_for_hosts(std::uint32_t ranks);
+/// JobRecord::launchers, with the ranks for which that has no room.
+[[nodiscard]] std::vector<NodeId> launchers_of(const JobRecord& record);
+
 /// Held, with all its ranks, by the launcher of the host whose first node is `host`.
 [[nodiscard]] LockName presence_lock(std::uint32_t run, NodeId host);
 
@@ -49,14 +54,15 @@ enum class Roll : std::uint8_t {
 /// Returns the host's answer once it is at least `value`.
 [[nodiscard]] Tried<std::uint64_t> await_answer(Connection& connection, Roll roll, NodeId host,
                                                 std::uint64_t value, Timeout timeout = {});
-[[nodiscard]] Tried<> read_roll(Connection& connection, Roll roll, const NodeSet& hosts, Timeout timeout,
-                                const std::function<void(NodeId, std::uint64_t)>& take);
+[[nodiscard]] Tried<> read_roll(Connection& connection, Roll roll, std::span<const NodeId> hosts,
+                                Timeout timeout, const std::function<void(NodeId, std::uint64_t)>& take);
 /// Those of `hosts` whose answer is below `value`. Of hosts that each answer and then look, the last finds
 /// none.
-[[nodiscard]] Tried<NodeSet> yet_to_answer(Connection& connection, Roll roll, const NodeSet& hosts,
-                                           std::uint64_t value, Timeout timeout = {});
+[[nodiscard]] Tried<std::vector<NodeId>> yet_to_answer(Connection& connection, Roll roll,
+                                                       std::span<const NodeId> hosts, std::uint64_t value,
+                                                       Timeout timeout = {});
 
-/// In a run that is `unlaunched`, each rank stands for a host, and its arrival names its node.
+/// In a run that is `unlaunched`, a rank's arrival names its node.
 [[nodiscard]] Tried<> enlist(Connection& connection, std::uint32_t run, std::uint32_t rank, Timeout timeout);
 /// Each rank's node in the record's attempt, in a run of either kind.
 [[nodiscard]] Tried<std::vector<NodeId>> nodes_of_ranks(Connection& connection, const JobRecord& record,

@@ -179,8 +179,8 @@ job::Tried<bool> Attempt::report_done(Connection& connection, const job::NodeSet
   if (!reported_done_)
     JOB_TRY(job::answer_roll(connection, job::Roll::done, supervisor_.site().host(), number_, call_timeout_));
   reported_done_ = true;
-  return job::yet_to_answer(connection, job::Roll::done, hosts, number_, call_timeout_)
-      .map([](const job::NodeSet& busy) { return busy.none(); });
+  return job::yet_to_answer(connection, job::Roll::done, job::members(hosts), number_, call_timeout_)
+      .map([](const std::vector<NodeId>& busy) { return busy.empty(); });
 }
 
 }  // namespace fdsm::launch

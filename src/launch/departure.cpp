@@ -18,19 +18,19 @@ constexpr int most_failed_looks = 3;
 }  // namespace
 
 Departure::Departure(std::function<Connection*()> connect, std::uint32_t run, NodeId self,
-                     const job::NodeSet& others, Timeout call_timeout)
+                     std::vector<NodeId> others, Timeout call_timeout)
     : connect_(std::move(connect)),
       run_(run),
       self_(self),
-      others_(others),
+      others_(std::move(others)),
       call_timeout_(call_timeout),
       began_(boot_time()) {
-  others_.reset(raw(self));
+  std::erase(others_, self);
   announce(Stage::going);
 }
 
 bool Departure::await_others(Duration time_to_begin, const std::function<bool()>& hurried) {
-  if (others_.none()) return true;
+  if (others_.empty()) return true;
   for (int failures = 0; failures < most_failed_looks && boot_time() < began_ + longest_stay;) {
     const bool all = boot_time() < began_ + time_to_begin;
     const job::Tried<bool> waits = must_wait(all);
@@ -44,7 +44,7 @@ bool Departure::await_others(Duration time_to_begin, const std::function<bool()>
 
 void Departure::announce(Stage stage) {
   // If this fails, the others wait no less than they would for a host that has been lost.
-  if (Connection* connection = others_.any() ? connect_() : nullptr)
+  if (Connection* connection = others_.empty() ? nullptr : connect_())
     (void)job::answer_roll(*connection, job::Roll::leaving, self_, answer(stage), call_timeout_);
 }
 
@@ -54,9 +54,11 @@ job::Tried<bool> Departure::must_wait(bool all) {
   const auto short_of = [&](Stage stage) {
     return job::yet_to_answer(*connection, job::Roll::leaving, others_, answer(stage), call_timeout_);
   };
-  const auto staying = all ? job::NodeSet{} : short_of(Stage::going);
+  const auto staying = all ? std::vector<NodeId>{} : short_of(Stage::going);
   JOB_TRY(staying);
-  return short_of(Stage::ready).map([&](const job::NodeSet& unready) { return (unready & ~*staying).any(); });
+  return short_of(Stage::ready).map([&](const std::vector<NodeId>& unready) {
+    return !std::ranges::includes(*staying, unready);
+  });
 }
 
 }  // namespace fdsm::launch

@@ -11,7 +11,7 @@ inline constexpr Duration time_to_stop = std::chrono::seconds{10};
 class Departure {
  public:
   /// Tells the `others` that we are going. `connect` may give null.
-  Departure(std::function<Connection*()> connect, std::uint32_t run, NodeId self, const job::NodeSet& others,
+  Departure(std::function<Connection*()> connect, std::uint32_t run, NodeId self, std::vector<NodeId> others,
             Timeout call_timeout);
 
   /// Our ranks have gone, and their stores are saved.
@@ -31,7 +31,7 @@ class Departure {
   std::function<Connection*()> connect_;
   std::uint32_t run_;
   NodeId self_;
-  job::NodeSet others_;
+  std::vector<NodeId> others_;
   Timeout call_timeout_;
   Time began_;
 };

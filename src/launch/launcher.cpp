@@ -553,7 +553,7 @@ void Launcher::depart(Duration time_for_ranks, Duration time_for_hosts) {
   if (all_departed_) return;
   const job::NodeSet hosts = run_ != 0 ? record_.launchers : job::NodeSet{};
   const Time ranks_due = boot_time() + time_for_ranks;
-  Departure departure{[this] { return link_.get(); }, run_, self_, hosts, call_timeout_};
+  Departure departure{[this] { return link_.get(); }, run_, self_, job::members(hosts), call_timeout_};
   supervisor_.await_no_ranks(ranks_due - boot_time());
   supervisor_.kill_ranks();
 

@@ -39,8 +39,9 @@ Preparation::Preparation(const Site& site, Timeout call_timeout, Duration patien
                                  longest_survey * call_timeout)) {}
 
 Tried<std::string> Preparation::hosts_to_wait_for(Connection& connection, const JobRecord& record) const {
-  auto silent = job::yet_to_answer(connection, job::Roll::arrived, record.launchers, job::arrival(record.run),
-                                   call_timeout_);
+  auto silent = job::yet_to_answer(connection, job::Roll::arrived, job::launchers_of(record),
+                                   job::arrival(record.run), call_timeout_)
+                    .map(job::set_of);
   JOB_TRY(silent);
   // A few hosts that come after the job has finished must not run it again by themselves.
   const std::vector<NodeId> hosts = working_hosts(site_.config);

@@ -59,9 +59,10 @@ Tried<> Ring::hold_own_lock(Connection& connection) {
     JOB_TRY(job::answer_roll(connection, Roll::arrived, self_, job::arrival(run_)));
     const auto record = job::read_record(connection);
     JOB_TRY(record);
-    const auto silent = job::yet_to_answer(connection, Roll::arrived, record->launchers, job::arrival(run_));
+    const auto silent =
+        job::yet_to_answer(connection, Roll::arrived, job::launchers_of(*record), job::arrival(run_));
     JOB_TRY(silent);
-    if (silent->none() && record->launchers.count() > 1) JOB_TRY(job::ring_bell(connection));
+    if (silent->empty() && record->launchers.count() > 1) JOB_TRY(job::ring_bell(connection));
   }
   holds_own_lock_ = true;
   supervisor_.wakeup().notify();

@@ -3,6 +3,10 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+#include <random>
+#include <set>
+
 #include "job/participant.h"
 #include "support/cluster.h"
 
@@ -80,6 +84,43 @@ class Presence : public testing::Test {
   const std::unique_ptr<Connection> launcher = Connection::attach(cluster.socket(0).c_str());
   const std::unique_ptr<Connection> outsider = Connection::attach(cluster.socket(1).c_str());
 };
+
+TEST_F(Presence, EveryRankThatCanJoinHasItsOwnLockAndAnswers) {
+  const std::vector<NodeId> all = job::stand_ins_for_hosts(job::most_ranks);
+  std::set<std::uint32_t> locks;
+  for (const std::uint32_t run : {0U, 1U, 65533U, 65534U}) {
+    for (const NodeId rank : all) locks.insert(job::presence_lock(run, rank).id);
+  }
+  EXPECT_EQ(locks.size(), 4 * all.size());
+  EXPECT_GE(*locks.begin(), job::most_nodes) << "lower ones have other uses";
+
+  using enum job::Roll;
+  std::mt19937 random{1};
+  std::map<std::pair<job::Roll, NodeId>, std::uint64_t> answers;
+  for (const job::Roll roll : {arrived, done, leaving, pulse}) {
+    for (const std::size_t rank :
+         {0UL, 8191UL, 8192UL, 16383UL, 16384UL, all.size() - 1, random() % all.size()})
+      ASSERT_TRUE(job::answer_roll(*launcher, roll, all[rank], answers[{roll, all[rank]}] = random()));
+  }
+  for (const job::Roll roll : {arrived, done, leaving, pulse}) {
+    ASSERT_TRUE(job::read_roll(*outsider, roll, all, {}, [&](NodeId rank, std::uint64_t answer) {
+      EXPECT_EQ(answer, (answers[{roll, rank}])) << raw(rank);
+    }));
+  }
+}
+
+TEST_F(Presence, AJoinedJobHasMoreRanksThanAClusterHasNodes) {
+  constexpr std::uint32_t ranks = 12800;
+  const job::JobRecord begun =
+      change(job::BeginRun{.ranks = ranks, .homes = hosts, .launchers = 1, .usable = 1, .unlaunched = true});
+  change(job::BeginJob{begun.revision});
+  ASSERT_TRUE(job::enlist(*outsider, begun.run, ranks - 1, {}));
+  const job::JobRecord record = change(job::BeginAttempt{.run = begun.run});
+  const auto late =
+      job::yet_to_answer(*launcher, job::Roll::arrived, job::launchers_of(record), job::arrival(record.run));
+  EXPECT_EQ(late, job::stand_ins_for_hosts(ranks - 1));
+  EXPECT_EQ(job::nodes_of_ranks(*launcher, record).value().at(ranks - 1), outsider->node());
+}
 
 TEST_F(Presence, AnyOneLauncherKeepsItsJobAlive) {
   const job::JobRecord record = begin_job();

@@ -45,7 +45,7 @@ TEST(StoredFormat, PagesLocksAndControlPagesKeepTheirPlaces) {
   EXPECT_EQ(place(layout.lock_page({LockSpace::program, 2})), (Place{882, 882}));
   EXPECT_EQ(place(layout.lock_page({LockSpace::control, 65})), (Place{4097, 1}));
   EXPECT_EQ(place(layout.control_page(3)), (Place{4163, 0}));
-  EXPECT_EQ(layout.pages(), tidewater_pages + 4608);
+  EXPECT_EQ(layout.pages(), tidewater_pages + 5000);
 }
 
 TEST(StoredFormat, ShardsStartOnTheSameKeepers) {

@@ -46,11 +46,11 @@ Tried<> Enlistment::begin_next_run() {
 }
 
 Tried<std::string> Enlistment::lead() {
-  const auto missing =
-      job::yet_to_answer(connection_, Roll::arrived, everyone(), job::arrival(run_), call_timeout_);
+  const auto missing = job::yet_to_answer(connection_, Roll::arrived, job::stand_ins_for_hosts(order_.ranks),
+                                          job::arrival(run_), call_timeout_);
   JOB_TRY(missing);
-  if (missing->any()) {
-    const std::vector<NodeId> late = job::members(*missing);
+  if (!missing->empty()) {
+    const std::vector<NodeId>& late = *missing;
     (void)job::await_answer(connection_, Roll::arrived, late.back(), job::arrival(run_), call_timeout_);
     return some_of(late, name_of_rank) +
            " to join, from the same launch and with the same command, build and working folder";
@@ -120,9 +120,10 @@ int Enlistment::status() const {
 Tried<> Enlistment::report_done() {
   if (record_.run != run_) return {};
   JOB_TRY(job::answer_roll(connection_, Roll::done, self_, record_.attempt, call_timeout_));
-  const auto busy = job::yet_to_answer(connection_, Roll::done, everyone(), record_.attempt, call_timeout_);
+  const auto busy = job::yet_to_answer(connection_, Roll::done, job::stand_ins_for_hosts(order_.ranks),
+                                       record_.attempt, call_timeout_);
   JOB_TRY(busy);
-  return busy->none() ? close(0, "") : Tried<>{};
+  return busy->empty() ? close(0, "") : Tried<>{};
 }
 
 bool Enlistment::stop_after_loss(int status, const std::string& why) {

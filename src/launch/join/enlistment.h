@@ -42,7 +42,6 @@ class Enlistment {
   job::Tried<> begin_next_run();
   job::Tried<> hold_lock(std::uint32_t run);
   job::Tried<> check_order() const;
-  [[nodiscard]] job::NodeSet everyone() const { return ~job::NodeSet{} >> (job::most_nodes - order_.ranks); }
 
   Connection& connection_;
   const Site& site_;

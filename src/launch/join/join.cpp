@@ -7,6 +7,7 @@
 #include "channel/undo_list.h"
 #include "cluster/node_count.h"
 #include "cluster/whereabouts.h"
+#include "job/presence.h"
 #include "launch/departure.h"
 #include "launch/inputs/input_watch.h"
 #include "launch/join/enlistment.h"
@@ -149,7 +150,7 @@ class Member {
         process->signal_group(number);
         if (stop_signal_ != 0 && !departure_) {
           departure_.emplace([&] { return &connection_; }, run_, static_cast<NodeId>(rank_),
-                             enlistment_.record().launchers, call_timeout_);
+                             job::launchers_of(enlistment_.record()), call_timeout_);
         }
       }
       pass_on_stop();
@@ -319,8 +320,8 @@ Result<int> join_job(JoinOptions options) {
   FDSM_TRY(prepare_for_stop(options.order.stop));
   const auto place = mpi_place();
   FDSM_TRY(place);
-  if (place->ranks > job::most_nodes)
-    return fail(fmt::format("at most {} ranks can join a job", job::most_nodes));
+  if (place->ranks > job::most_ranks)
+    return fail(fmt::format("at most {} ranks can join a job", job::most_ranks));
   const auto path = find_program(options.order.command.front());
   FDSM_TRY(path);
   options.order.batch_job = slurm::batch_job();

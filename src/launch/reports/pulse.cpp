@@ -26,8 +26,8 @@ void Pulse::beat(Connection& connection, const job::JobRecord& record,
   const bool beats = record.state == job::State::running && record.launchers.count() >= 2;
   if (std::exchange(attempt_, record.attempt) != record.attempt || !beats) heard_.clear();
   if (!beats || boot_time() < next_beat_) return;
-  next_beat_ =
-      boot_time() + std::max<Duration>(shortest_interval, record.launchers.count() * interval_per_launcher);
+  const std::size_t launchers = job::launchers_of(record).size();
+  next_beat_ = boot_time() + std::max<Duration>(shortest_interval, launchers * interval_per_launcher);
   // Nodes are asked only once somebody is missed.
   const bool missed =
       std::ranges::any_of(heard_, [](const auto& entry) { return entry.second.misses >= most_misses; });
@@ -46,12 +46,13 @@ std::vector<NodeId> Pulse::awaited(Connection& connection, const job::JobRecord&
 }
 
 job::Tried<> Pulse::exchange(Connection& connection, const job::JobRecord& record, bool at_work) {
-  const auto busy =
-      job::yet_to_answer(connection, job::Roll::done, record.launchers, record.attempt, call_timeout_);
+  const auto busy = job::yet_to_answer(connection, job::Roll::done, job::launchers_of(record), record.attempt,
+                                       call_timeout_);
   JOB_TRY(busy);
   const auto own = static_cast<std::uint64_t>(boot_time() / 1ms) << 1 | (at_work ? at_work_bit : 0);
-  if ((*busy)[raw(self_)]) JOB_TRY(job::answer_roll(connection, job::Roll::pulse, self_, own, call_timeout_));
-  std::erase_if(heard_, [&](const auto& entry) { return !(*busy)[raw(entry.first)]; });
+  if (std::ranges::binary_search(*busy, self_))
+    JOB_TRY(job::answer_roll(connection, job::Roll::pulse, self_, own, call_timeout_));
+  std::erase_if(heard_, [&](const auto& entry) { return !std::ranges::binary_search(*busy, entry.first); });
   return job::read_roll(connection, job::Roll::pulse, *busy, call_timeout_,
                         [&](NodeId host, std::uint64_t beat) {
                           Heard& heard = heard_[host];
@@ -62,7 +63,8 @@ job::Tried<> Pulse::exchange(Connection& connection, const job::JobRecord& recor
 std::vector<NodeId> Pulse::standing_still(const job::JobRecord& record) const {
   std::vector<NodeId> still;
   for (const auto& [host, heard] : heard_) {
-    if (heard.misses > most_misses && record.launchers[raw(host)]) still.push_back(host);
+    if (heard.misses > most_misses && (record.unlaunched || record.launchers[raw(host)]))
+      still.push_back(host);
   }
   return still;
 }
