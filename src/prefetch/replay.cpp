@@ -138,7 +138,8 @@ void Replay::record(PageId page, Access access, bool faulted) {
   if (const auto position = scripts_.position(page, access)) {
     Line& line = scripts_.lines()[*position];
     line.now.used = line.now.used || !faulted;
-  } else if (advice_.context().settings.tuning.replay && !pushed(page, access)) {
+  } else if (advice_.context().settings.tuning.replay && !advice_.context().has_whole_job() &&
+             !pushed(page, access)) {
     scripts_.add(page, access, reservations_.reached(), !faulted && access == Access::read);
   }
 }

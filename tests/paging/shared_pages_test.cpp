@@ -485,6 +485,22 @@ TEST_P(Paging, AStoreThatWaitsNeverLandsOnAReadCopy) {
   }
 }
 
+TEST_P(Paging, PagesThatComeAheadOfTwoWalkersGoToEachItsOwn) {
+  constexpr PageId elsewhere{100};
+  auto one = first.store(1);
+  (void)next_fault();
+  auto other = second.store(2, elsewhere);
+  (void)next_fault();
+  pages->install(
+      std::array{Frame{page, holding(0), Access::write}, Frame{elsewhere, holding(0), Access::write}});
+  finish(std::move(one));
+  finish(std::move(other));
+  const std::array ahead{PageId{raw(page) + 1}, PageId{raw(elsewhere) + 1}};
+  for (const PageId next : ahead) install(0, Access::write, next);
+  EXPECT_EQ(pages->strangers_to(std::array{page, ahead[0]}), std::vector{second.id});
+  EXPECT_EQ(pages->strangers_to(std::array{elsewhere, ahead[1]}), std::vector{first.id});
+}
+
 TEST_P(Paging, ASecondProcessGetsAReadCopyWithoutTheCoreButCannotWriteIt) {
   install(5, Access::read);
   EXPECT_EQ(finish(first.load()), 5);

@@ -124,8 +124,9 @@ Board::Verdict Huddle::wait(Board::Number number, const Purpose& purpose, const 
       link_.channel().note_wait(waited);
       return verdict;
     }
-    const bool polls_on =
-        direct && direct->busy() && (waited < board_poll || Caller{link_, {}}.can_spare(board_patience));
+    // No node needs the core of a rank that passes strips itself, or has them from its own node.
+    const bool polls_on = direct && (direct->busy() || link_.shares_node()) &&
+                          (waited < board_poll || Caller{link_, {}}.can_spare(board_patience));
     const Duration poll = polls_on ? std::max(board_poll, direct->longest_poll()) : board_poll;
     if (lull(waited, poll, !link_.table().node_asleep())) continue;
     if (waited < lanes_.patience(board_patience) && Caller{link_, {}}.can_spare(board_patience)) {
