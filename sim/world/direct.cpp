@@ -46,30 +46,55 @@ Task FakeDirect::log(Roster::Beat beat) {
   if (executor_.log(beat) || (node_has_work_ && !beat.is_round)) co_await process_.call(call);
 }
 
+bool FakeDirect::is_patient(Time since, std::uint64_t percent) {
+  return unlucky_ ? world_.random.percent(percent) : world_.now() < since + 20ms;
+}
+
+Duration FakeDirect::nap(Duration longest) { return unlucky_ ? world_.random.scaled(longest) : 30us; }
+
 Task FakeDirect::leave() {
-  hold_none();
   co_await pump();
-  while (executor_.pages_due() != 0 && world_.random.percent(95)) {
-    co_await process_.sleep(world_.random.scaled(1ms));
+  for (const Time began = world_.now(); executor_.pages_due() != 0 && is_patient(began, 95);) {
+    co_await process_.sleep(nap(1ms));
     co_await pump();
   }
   executor_.go_on();
 }
 
+std::optional<std::uint64_t> FakeDirect::peek(const call::Wait& wait) {
+  FakeMemory& memory = process_.machine().memory();
+  const FakeMemory::Page* const page = memory.usable(wait.page, Access::read);
+  if (page == nullptr || memory.usable(process_, wait.page, Access::read) == nullptr) return std::nullopt;
+  return word_of(page->bytes, wait.offset / word_size);
+}
+
 Task FakeDirect::wait(call::Wait wait, bool& over) {
   connect();
+  const bool first = executor_.begins_round(wait.value);
   executor_.wait(wait);
   over = false;
   if (!executor_.busy()) co_return;
-  co_await send_first();
+  co_await pump();
+  const auto is_near = [&] {
+    const FakeMemory::Page* const page = process_.machine().memory().usable(wait.page, Access::read);
+    return executor_.imports(wait.page) ||
+           (page != nullptr && page->lent && (page->gated || page->access == Access::write));
+  };
   const Roster::Beat beat{true, wait};
-  co_await log(beat);
-  for (over = executor_.reached(wait); !over; over = executor_.reached(wait)) {
-    if (!executor_.imports(wait.page) || world_.random.percent(2)) co_return;
-    co_await process_.sleep(world_.random.scaled(2ms));
+  const bool wanted = first && executor_.calls_node(beat);
+  if ((executor_.log(beat) || wanted) && first) {
+    if (!is_near()) co_return;
+    const Call call = call::Beats{};
+    co_await process_.call(call);
+  }
+  for (const Time began = world_.now();;) {
+    over = executor_.imports(wait.page) ? executor_.reached(wait) : peek(wait) >= wait.value;
+    if (over) break;
+    if (!is_near() || !is_patient(began, 98)) co_return;
+    co_await process_.sleep(nap(2ms));
     co_await pump();
   }
-  world_.count("waits ended by an import");
+  if (executor_.imports(wait.page)) world_.count("waits ended by an import");
 }
 
 // The rank's page table.
@@ -183,7 +208,8 @@ void FakeDirect::send(Lane lane, const LaneRecord& record, const Payload& payloa
 
 void FakeDirect::post(Lane lane, Way& way) {
   for (Letter& letter : std::exchange(way.waiting, {})) {
-    way.busy_until = std::max(way.busy_until + 1ns, world_.now() + world_.random.scaled(longest_delay_));
+    const Duration delay = latency / 2 + world_.random.scaled(std::max(longest_delay_, 4 * latency));
+    way.busy_until = std::max(way.busy_until + 1ns, world_.now() + delay);
     world_.after(way.busy_until - world_.now(),
                  [to = all_[raw(lane)], letter = std::move(letter)] { to->inbox_.push_back(letter); });
   }

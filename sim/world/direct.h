@@ -14,12 +14,16 @@ class FakeDirect final : private OwnPages, private Lanes {
   /// stops between its steps, and its lanes are quick and sound.
   FakeDirect(World& world, Process& process, std::vector<FakeDirect*>& all, bool unlucky = true);
 
-  /// As in the library's Direct, but that patience is left to chance.
+  /// As in the library's Direct, but that an unlucky one's patience is left to chance.
   Task arrive(std::uint32_t site, bool& for_node);
   Task pump();
   Task log(Roster::Beat beat);
   Task leave();
   Task wait(call::Wait wait, bool& over);
+  /// The word, if its node holds it.
+  [[nodiscard]] std::optional<std::uint64_t> peek(const call::Wait& wait);
+
+  Duration latency{};  ///< Of a lane to another host, as in Conditions.
   /// The meeting needs no more notes. leave() implies it.
   void hold_none() override;
   [[nodiscard]] bool busy() const { return executor_.busy(); }
@@ -58,6 +62,8 @@ class FakeDirect final : private OwnPages, private Lanes {
   void receive(std::vector<Arrival>& arrivals) override;
 
   void connect();
+  [[nodiscard]] bool is_patient(Time since, std::uint64_t percent);
+  [[nodiscard]] Duration nap(Duration longest);
   Task send_first();
   void post(Lane lane, Way& way);
 

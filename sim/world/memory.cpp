@@ -133,6 +133,10 @@ void FakeMemory::hold_stores(ProcessId process, bool held) {
   }
 }
 
+void FakeMemory::expect_discard(ProcessId process, std::span<const PageId> pages) {
+  for (const PageId page : pages) regulars_[page].insert(process);
+}
+
 // A real process says so itself, and may finish at any point of the node's turn.
 bool FakeMemory::letting_go(ProcessId process) {
   std::uint64_t& left = looks_left_[process];
@@ -253,7 +257,11 @@ const FakeMemory::Page* FakeMemory::usable(PageId id, Access access) const {
 void FakeMemory::when_usable(Process& process, PageId page, Access access, World::Action then,
                              std::optional<PageId> lower) {
   if (usable(process, page, access) != nullptr) {
-    frame(page)->users.insert(&process);
+    const bool joins = frame(page)->users.insert(&process).second && pages_.contains(page);
+    // As the real one, which tells the core of a newcomer to a page that comes and goes in step.
+    const auto regulars = regulars_.find(page);
+    if (joins && regulars != regulars_.end() && !regulars->second.contains(process.id()))
+      machine_.input().fault(process.id(), page, Access::read);
     return then();
   }
   if (process.roster() != nullptr && process.may_open_late({page}))

@@ -46,6 +46,7 @@ class FakeMemory final : public Memory {
   void take_up(std::span<const PageId> pages) override;
   void free_aside(std::span<const PageId> pages) override;
   void hold_stores(ProcessId process, bool held) override;
+  void expect_discard(ProcessId process, std::span<const PageId> pages) override;
   bool letting_go(ProcessId process) override;
   void update(PageId page, const SharedBytes& bytes) override;
   const PageBytes& bytes(PageId page) override;
@@ -119,6 +120,7 @@ class FakeMemory final : public Memory {
   std::list<Waiter> waiters_;
   std::map<PageId, Time> seen_running_until_;
   std::map<ProcessId, std::uint64_t> looks_left_;
+  std::map<PageId, std::set<ProcessId>> regulars_;  ///< They have been expected to discard it.
   std::set<ProcessId> stores_held_;
   std::set<ProcessId> borrowers_;
   Time deadline_{};

@@ -17,6 +17,7 @@ PageView Advice::view(PageId id) const {
   if (tenancy != nullptr && page->loaded() && !view.shared) {
     view.spare = page->version.generation < tenancy->view.generation || page->epoch <= (view.owned ? 1U : 0U);
   }
+  view.just_shared = view.shared && context_.beat != 0 && page->hints.shared_in == beat_mark(context_.beat);
   view.came_again = view.copy && page->hints.came_again;
   const bool pulled = page->role() == Role::none && coherence_.puller_.covers(id);
   if (pulled) view.asked = Access::read;
@@ -76,7 +77,7 @@ void Advice::pull(PageRun run) { coherence_.puller_.pull_soon(run); }
 
 void Advice::import(ProcessId process, PageRun run, Gate when, const Lesson& lesson) {
   if (const Roster* const roster = context_.ports.memory.roster(process))
-    coherence_.imports_.ask(process, run, {roster->beat + 1, when}, lesson, UINT64_MAX);
+    coherence_.imports_.ask(process, run, {roster->beat + 1, when}, lesson);
 }
 
 void Advice::pull_at_barrier(PageGroup group, PageGroup::Mask mapped) {

@@ -22,7 +22,8 @@ struct PageView {
   /// It is here and took nothing from anyone: since the last reset, nobody has changed it, or no other node
   /// has asked to own it.
   bool spare = false;
-  bool came_again = false;  ///< The copy is as the last one was, which need not have gone.
+  bool came_again = false;   ///< The copy is as the last one was, which need not have gone.
+  bool just_shared = false;  ///< It is shared, and a copy has been sent since the last beat.
 };
 
 class Advice {

@@ -35,6 +35,7 @@ bool Exports::begin(ProcessId writer, Peer reader, const msg::Import& import) {
   entry.serial = import.serial;
   entry.beat = import.beat;
   entry.gate = import.gate;
+  entry.life = import.life;
   entry.reader = import.reader;
   entry.number = ++last_number_;
   roster.exports_used = std::max(used.size(), slot + 1);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "coherence/puller.h"
+#include "core/fallback.h"
 #include "core/roster.h"
 
 namespace fdsm {
@@ -18,11 +19,18 @@ class Imports {
     Peer owner;
     Generation generation{};
     std::size_t slot = 0;
-    /// These are for whoever asked.
-    std::uint64_t expires_at = 0;
-    std::uint64_t uses = 0;
-    std::uint64_t first_used_at = 0;
-    std::uint64_t settles_at = 0;  ///< Nonzero once its uses are counted no more.
+    bool begun = false;  ///< Until then it has no frames, and its owner knows nothing of it.
+    /// These two are for whoever asked.
+    std::uint64_t asked_at = 0;
+    std::uint64_t period = 0;
+  };
+  struct Cause {
+    std::optional<Fallback> reason{};  ///< None if it has only had its time.
+    std::optional<msg::Invalidate> invalidation{};
+  };
+  struct Ended {
+    Import import;
+    Cause cause;
   };
 
   Imports(Context& context, Links& links, Tenancies& tenancies, PageTable& table, Borrowed& borrowed,
@@ -35,10 +43,12 @@ class Imports {
         router_(router),
         puller_(puller) {}
 
-  /// Asks for those pages that are neither here nor wanted, if their owner can be guessed. They first come
-  /// `when`, whose beat has the ranks' name. Not amid page steps.
-  void ask(ProcessId process, PageRun run, const Puller::When& when, const Lesson& lesson,
-           std::uint64_t expires_at);
+  /// Promises the process those pages whose owner can be guessed, and returns the new imports. They first
+  /// come `when`, whose beat has the ranks' name.
+  std::vector<Import*> ask(ProcessId process, PageRun run, const Puller::When& when, const Lesson& lesson);
+  /// Begins those whose pages are no longer here. Another rank may need the old copies for a while, when the
+  /// first has long gone on. True if it did anything. Not amid page steps.
+  bool advance();
   /// The process's first import that overlaps the run, or null.
   [[nodiscard]] Import* find(ProcessId process, PageRun run);
   [[nodiscard]] bool covers(PageId page) { return overlapping({page}) != nullptr; }
@@ -46,10 +56,13 @@ class Imports {
   [[nodiscard]] bool any_in(ShardId shard) const { return shards_.contains(shard); }
 
   /// When these return, no rank has those pages or can get them.
-  void end(PageRun run);
+  void end(PageRun run, const Cause& cause);
   void end(ShardId shard);
+  /// Spares those that were asked for after the entry that it is about. They are granted only after its
+  /// round.
+  void spoil(const msg::Invalidate& invalidate);
   void leave(ProcessId process);
-  [[nodiscard]] std::vector<Import> take_ended() { return std::exchange(ended_, {}); }
+  [[nodiscard]] std::vector<Ended> take_ended() { return std::exchange(ended_, {}); }
 
   /// Ranks may have loaded unsaved bytes of any of them.
   void note_borrowed();
@@ -58,7 +71,9 @@ class Imports {
  private:
   [[nodiscard]] Import* overlapping(PageRun run);
   [[nodiscard]] Peer source_of(ProcessId process, PageId id);
-  void begin(Import import, const Puller::When& when, const Lesson& lesson);
+  Import* promise(Import import, const Puller::When& when, const Lesson& lesson);
+  /// False if it has to wait.
+  [[nodiscard]] bool begin(Import& import);
   void note_borrowed(const Import& import);
 
   Context& context_;
@@ -72,7 +87,8 @@ class Imports {
   std::map<ProcessId, std::map<PageId, Import>> imports_;
   std::map<ShardId, std::size_t> shards_;
   std::uint64_t pages_ = 0;
-  std::vector<Import> ended_;
+  std::vector<std::pair<ProcessId, PageId>> promised_;
+  std::vector<Ended> ended_;
 };
 
 }  // namespace fdsm

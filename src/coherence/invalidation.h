@@ -34,6 +34,9 @@ class Invalidation {
   void tick();
   void forfeit(ShardId shard);
 
+  /// Sets the round's writer, and its beat if that is known.
+  std::function<void(PageId, Round&)> name_writer;
+
  private:
   struct Fanout {
     Peer owner;

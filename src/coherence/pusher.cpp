@@ -11,6 +11,10 @@ constexpr int pages_pushed_a_turn = 64;
 constexpr std::size_t most_waiting_pulls = 16384;
 constexpr std::size_t most_known_writers = 65536;
 constexpr std::size_t most_gates = 16;
+/// Any more are refused if their pages are busy.
+constexpr std::size_t most_waiting_imports = 1024;
+/// Nothing tells when a thread that was woken for a page has made its store.
+constexpr Duration look_at_woken_thread = std::chrono::microseconds{100};
 
 /// Some request, save or invalidation has a say in what becomes of the page next.
 bool contested(const Page& page) {
@@ -29,7 +33,7 @@ bool only_awaits_own_turn(const Page& page) {
 }  // namespace
 
 void Pusher::note_writer(ProcessId process, PageId page) {
-  if (beats_.size() < 2) return;
+  if (beats_.size() < 2 && ranks_.size() < 2) return;
   if (writers_.size() >= most_known_writers) writers_.clear();
   writers_[page] = process;
 }
@@ -39,6 +43,23 @@ std::optional<ProcessId> Pusher::writer_of(PageGroup group) const {
   const auto after = writers_.lower_bound(PageId{raw(group.first) + std::bit_width(group.pages)});
   if (after == writers_.begin() || !beats_.contains(std::prev(after)->second)) return std::nullopt;
   return std::prev(after)->second;
+}
+
+// Any guess is better than none, since the true writer's store then faults.
+std::optional<ProcessId> Pusher::rank_that_writes(PageId page) const {
+  if (ranks_.empty()) return std::nullopt;
+  auto nearest = writers_.upper_bound(page);
+  if (nearest != writers_.begin()) --nearest;
+  return nearest != writers_.end() && ranks_.contains(nearest->second) ? nearest->second
+                                                                       : ranks_.begin()->first;
+}
+
+void Pusher::name_writer(PageId page, Round& round) const {
+  const std::optional<ProcessId> process = rank_that_writes(page);
+  if (!process) return;
+  round.writer = ranks_.at(*process) + 1;
+  if (const auto beat = beats_.find(*process); beat != beats_.end() && beat->second != 0)
+    round.beat = beat->second;
 }
 
 bool Pusher::due_at(const msg::Pull& pull, std::uint64_t beat) {
@@ -63,8 +84,10 @@ void Pusher::beat(ProcessId process, std::uint64_t name) {
 
 void Pusher::leave(ProcessId process) {
   ungate(exports_.leave(process));
-  if (beats_.erase(process) == 0) return;
-  if (beats_.empty()) writers_.clear();
+  ranks_.erase(process);
+  const bool had_beats = beats_.erase(process) != 0;
+  if (beats_.empty() && ranks_.empty()) writers_.clear();
+  if (!had_beats) return;
   // Their readers would otherwise wait for a beat that never comes.
   make_due([](Order& order) { return order.pull.pages = 0, true; });
 }
@@ -124,27 +147,41 @@ bool Pusher::awaits_beat(bool barrier) const {
 }
 
 void Pusher::on(Peer from, const msg::Import& import) {
-  if (!grant(from, import)) links_.send(from, msg::Exported{import.subject, import.serial, {}});
+  asked_.push_back(
+      {from, import, asked_.size() < most_waiting_imports ? context_.now + context_.lease_over(6) : Time{}});
 }
 
-bool Pusher::grant(Peer reader, const msg::Import& import) {
+// A reader asks just as its writer begins to store, which is when the page is busy.
+void Pusher::answer_imports() {
+  std::erase_if(asked_, [&](const Asked& one) {
+    const Granted granted = grant(one.reader, one.import);
+    if (granted == Granted::not_yet && context_.now < one.until) return false;
+    if (granted != Granted::yes)
+      links_.send(one.reader, msg::Exported{one.import.subject, one.import.serial, {}});
+    return true;
+  });
+}
+
+Pusher::Granted Pusher::grant(Peer reader, const msg::Import& import) {
   const PageRun run{import.subject.page, import.count};
   const ShardId shard = context_.layout.shard_of(run.first);
-  const std::optional<ProcessId> writer =
-      beats_.size() == 1 ? beats_.begin()->first : writer_of(PageGroup::of(run.first));
-  if (!writer || !context_.lending() || run.count - 1 >= context_.layout.shard_pages()) return false;
+  const std::optional<ProcessId> writer = rank_that_writes(run.first);
+  if (!writer || !context_.lending() || run.count - 1 >= context_.layout.shard_pages()) return Granted::no;
   std::vector<Page*> pages;
+  bool busy = false;
   for_each_group(run, context_.layout.block_pages(), [&](PageGroup group) {
     if (context_.layout.shard_of(group.first) != shard) return;
     for_each_owned({reader, {{group.first, import.subject.generation}, group.pages}}, [&](Page& page) {
       // A rank sends only at its beats.
-      const bool too_late = page.hints.hastened && import.gate != Gate{};
+      const bool too_late = page.hints.hastened && import.gate != Gate{} && !exports_.covers(page.id);
       const bool awaited = frames_.may_be_held(page) && context_.ports.memory.awaited(page.id) != Awaited::no;
-      const bool idle = !contested(page) || only_awaits_own_turn(page);
-      if (idle && exports_.may_join(page, reader) && !too_late && !awaited) pages.push_back(&page);
+      if (awaited) context_.wake_at(context_.now + look_at_woken_thread);
+      busy |= awaited || (contested(page) && !only_awaits_own_turn(page) && !planted("imported-amid-round"));
+      if (exports_.may_join(page, reader) && !too_late) pages.push_back(&page);
     });
   });
-  if (pages.size() != run.count) return false;
+  if (pages.size() != run.count) return Granted::no;
+  if (busy) return Granted::not_yet;
   for (Page* page : pages) {
     if (planted("exported-while-open")) continue;
     if (page->gated()) continue;
@@ -152,17 +189,25 @@ bool Pusher::grant(Peer reader, const msg::Import& import) {
     to_open_.push_back(page->id);
   }
   frames_.apply();
-  if (!exports_.begin(*writer, reader, import)) return false;
-  if (planted("waiting-store-misses-the-import") && contested(*pages[0])) return true;
+  if (!exports_.begin(*writer, reader, import)) return Granted::no;
+  if (planted("waiting-store-misses-the-import") && contested(*pages[0])) return Granted::yes;
   for (Page* page : pages) {
-    std::erase_if(page->copy_set, [&](const Reader& entry) { return entry.tenant.peer == reader; });
+    const auto is_readers = [&](const Reader& entry) { return entry.tenant.peer == reader; };
+    // An invalidation must name the node's latest import, and this one may have been overtaken.
+    const auto entry = std::ranges::find_if(page->copy_set, is_readers);
+    if (entry != page->copy_set.end() && entry->serial > import.serial &&
+        !planted("late-import-lowers-serial"))
+      continue;
+    std::erase_if(page->copy_set, is_readers);
     if (!planted("exported-outside-copy-set"))
       page->copy_set.emplace_back(Reader{{reader, import.tenancy}, import.serial});
   }
-  return true;
+  return Granted::yes;
 }
 
 void Pusher::on(Peer from, const msg::ImportEnded& ended) {
+  std::erase_if(asked_,
+                [&](const Asked& one) { return one.reader == from && one.import.serial == ended.serial; });
   ungate(exports_.end(from, ended.serial));
   const PageRun run{ended.subject.page, std::min(ended.count, context_.layout.shard_pages())};
   for_each_group(run, context_.layout.block_pages(), [&](PageGroup group) {
@@ -243,6 +288,7 @@ void Pusher::push(const Order& order) {
     }
     page.hints.pushed = pull.beat != 0 && pull.standing;
     page.hints.hastened = order.early;
+    page.hints.shared_in = beat_mark(context_.beat);
     push.pages |= PageGroup::of(page.id).pages;
     push.copies.push_back({page.epoch, version, !page.saved(), frames_.snapshot(page)});
   });
@@ -271,8 +317,11 @@ bool Pusher::push_due() {
   for (const Order& order : orders) {
     for_each_owned(order, [&](Page& page) {
       if (page.access() != Access::write || !may_push(page, order)) return;
-      // A thread that was woken for the page must get to make its store.
-      if (!frames_.may_be_held(page) || context_.ports.memory.awaited(page.id) == Awaited::no)
+      // A thread that was woken for the page must get to make its store. One that runs has, if a beat has
+      // come.
+      const Awaited awaited =
+          frames_.may_be_held(page) ? context_.ports.memory.awaited(page.id) : Awaited::no;
+      if (awaited == Awaited::no || (awaited == Awaited::running && !order.early && order.pull.beat != 0))
         frames_.protect_in_passing(page);
     });
   }
@@ -319,6 +368,7 @@ void Pusher::begin_turn() { room_ = pages_pushed_a_turn; }
 
 bool Pusher::advance() {
   look_at_hastened();
+  answer_imports();
   const bool pushed = !(due_.empty() && saving_.empty()) && push_due();
   return open() || pushed;
 }

@@ -26,11 +26,13 @@ class Pusher {
         gates_(gates),
         exports_(exports) {}
 
+  void join(ProcessId process, std::uint32_t rank) { ranks_[process] = rank; }
   /// The process has come to the beat with that name.
   void beat(ProcessId process, std::uint64_t name);
   void leave(ProcessId process);
   /// It is about to store to the page, so pulls of that wait for its beats and not for its neighbours'.
   void note_writer(ProcessId process, PageId page);
+  void name_writer(PageId page, Round& round) const;
   /// Saves may have closed pages that pulls wait for.
   void reopen() { reopening_ = true; }
   /// It has more to send, which waits for nothing but a turn.
@@ -60,8 +62,16 @@ class Pusher {
     [[nodiscard]] PageGroup group() const { return {pull.subject.page, pull.pages}; }
   };
 
+  struct Asked {
+    Peer reader;
+    msg::Import import;
+    Time until{};
+  };
+  enum class Granted : std::uint8_t { yes, no, not_yet };
+
   /// None if any process may be.
   [[nodiscard]] std::optional<ProcessId> writer_of(PageGroup group) const;
+  [[nodiscard]] std::optional<ProcessId> rank_that_writes(PageId page) const;
   [[nodiscard]] bool due_at(const msg::Pull& pull, std::uint64_t beat);
   template <class Due>
   void make_due(Due due);
@@ -77,7 +87,8 @@ class Pusher {
   void push(const Order& order);
   bool push_due();
 
-  [[nodiscard]] bool grant(Peer reader, const msg::Import& import);
+  void answer_imports();
+  [[nodiscard]] Granted grant(Peer reader, const msg::Import& import);
   /// Exports of these pages have ended.
   void ungate(std::span<const PageRun> runs);
 
@@ -94,7 +105,9 @@ class Pusher {
   Gates& gates_;
   Exports& exports_;
   boost::container::flat_map<ProcessId, std::uint64_t> beats_;  ///< The name of each one's last.
+  boost::container::flat_map<ProcessId, std::uint32_t> ranks_;
   std::map<PageId, ProcessId> writers_;
+  std::vector<Asked> asked_;
   std::vector<Order> waiting_;
   std::vector<Order> due_;
   std::vector<Order> saving_;

@@ -9,8 +9,8 @@ class PageWatcher {
  public:
   virtual ~PageWatcher() = default;
 
-  /// The copy is about to go, for a write after the owner's `beat`.
-  virtual void copy_invalidated(const Page& page, std::uint64_t beat) = 0;
+  /// The copy is about to go, for a write.
+  virtual void copy_invalidated(const Page& page, const Notice& notice) = 0;
 };
 
 }  // namespace fdsm

@@ -21,6 +21,12 @@ namespace fdsm {
   X(pages_pushed, "Copies sent in groups, as readers' plans asked")                                \
   X(imports, "Runs of pages that ranks were left to get from their writers")                       \
   X(pages_imported, "Pages that ranks got that way, without their nodes")                          \
+  X(strips_unforeseen, "Times that a strip was left to the nodes: it was loaded off its plan")     \
+  X(strips_late, "Such times when it had not come in time")                                        \
+  X(strips_overwritten, "Such times when it was rewritten before its reader was done")             \
+  X(strips_refused, "Such times when its owner had no rank to send it")                            \
+  X(strips_disturbed, "Such times when its reader's node needed it, or was reset")                 \
+  X(strips_without_room, "Such times when there was no room for another import")                   \
   X(pulls_hastened, "Groups that a program needed before their time")                              \
   X(reads_in_passing, "Explicit reads answered by an owner without a copy")                        \
   X(bundles_combined, "Bundles of operations sent on as a delegate")                               \

@@ -1,7 +1,7 @@
 // Where the time of a node's ranks has gone.
 #pragma once
 
-#include "core/types.h"
+#include "core/fallback.h"
 
 namespace fdsm {
 
@@ -21,6 +21,7 @@ struct Profile {
   Duration total{};  ///< Summed over the ranks. What is not `stalled` is computing.
   std::array<Duration, stall_kinds> stalled{};
   std::vector<FaultSample> samples;
+  std::vector<SlowEdge> slow_edges;  ///< The worst of each rank that has any.
 };
 
 /// Of one rank, over some stretch of its life.

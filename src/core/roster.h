@@ -67,15 +67,17 @@ struct Roster {
     /// The rank sets this to the number before it sends the pages, and clears it when their reader is done.
     std::atomic<std::uint64_t> lent;
     PageRun run;
-    std::uint64_t serial;  ///< The import's, as are the next two.
+    std::uint64_t serial;  ///< The import's, as are the next three.
     std::uint64_t beat;
     Gate gate;
+    std::uint32_t life;
     LaneAddress reader;
   };
   /// One that the node was not called for.
   struct Beat {
     bool is_round = false;
     call::Wait wait;  ///< Of a barrier, only the site.
+    std::uint64_t name = 0;
   };
 
   static constexpr Duration farthest = std::chrono::milliseconds{4};

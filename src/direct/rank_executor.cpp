@@ -1,6 +1,8 @@
 // What the rank is to do, and when. rank_rights.cpp does it.
 #include "direct/rank_executor.h"
 
+#include "exchange/learner.h"
+
 namespace fdsm {
 namespace {
 
@@ -10,6 +12,11 @@ constexpr std::uint64_t most_barriers_unseen = 2048;
 constexpr auto first_page = [](const auto& one) { return one.run.first; };
 
 }  // namespace
+
+RankExecutor::RankExecutor(Roster& roster, OwnPages& pages)
+    : roster_(roster), pages_(pages), learner_(std::make_unique<Learner>()) {}
+
+RankExecutor::~RankExecutor() = default;
 
 void RankExecutor::connect(Lanes& lanes) {
   lanes_ = &lanes;
@@ -21,14 +28,14 @@ void RankExecutor::follow_roster() {
   const std::uint64_t edition = roster_.edition;
   if (std::exchange(edition_, edition) == edition || !connected()) return;
   std::erase_if(imports_,
-                [&](const Import& one) { return !stands(one) && (learner_.forget(one.run.first), true); });
+                [&](const Import& one) { return !stands(one) && (learner_->forget(one.run.first), true); });
   runs_.clear();
   std::erase_if(exports_,
                 [&](const Export& one) { return !stands(one) && (runs_.push_back(one.run), true); });
   for (const PageRun run : runs_) {
     if (std::ranges::count(exports_, run, &Export::run) == 0) lanes_->forget(pages_.place_of(run));
   }
-  if (imports_.empty() && learner_.beats().count() != 0) learner_ = {};
+  if (imports_.empty() && learner_->beats().count() != 0) *learner_ = {};
   std::array<bool, Roster::capacity> imported{}, exported{};
   for (const Import& one : imports_) imported[one.slot] = true;
   for (const Export& one : exports_) exported[one.slot] = true;
@@ -57,12 +64,12 @@ void RankExecutor::adopt_import(std::size_t slot) {
   std::atomic_thread_fence(std::memory_order_acquire);
   if (!stands(import)) return;
   imports_.emplace_back(import).used_at = import.wanted.value_or(When{}).beat;
-  learner_.adopt(import.run.first, lesson);
+  learner_->adopt(import.run.first, lesson);
 }
 
 void RankExecutor::adopt_export(std::size_t slot) {
   const Roster::Export& entry = roster_.exports[slot];
-  const Export one{slot, entry.number, entry.run, entry.serial, When{entry.beat, entry.gate}};
+  const Export one{slot, entry.number, entry.run, entry.serial, When{entry.beat, entry.gate}, entry.life};
   const LaneAddress reader = entry.reader;
   std::atomic_thread_fence(std::memory_order_acquire);
   if (one.number != 0 && stands(one)) exports_.emplace_back(one).lane = lanes_->open(reader);
@@ -79,16 +86,17 @@ void RankExecutor::barrier(std::uint32_t site) {
   awaited_ = {};
   beats_.barrier(++barriers_);
   roster_.beat.store(beats_.name(), std::memory_order_release);
-  if (!imports_.empty()) carry_out(learner_.barrier(barriers_, site));
+  if (!imports_.empty()) carry_out(learner_->barrier(barriers_, site));
 }
 
 void RankExecutor::wait(const call::Wait& wait) {
   follow_roster();
   awaited_ = {Gate::Kind::word, wait.offset, wait.page, wait.value};
-  if (std::exchange(round_, wait.value) == wait.value) return imports_.empty() ? void() : learner_.wait(wait);
+  if (std::exchange(round_, wait.value) == wait.value)
+    return imports_.empty() ? void() : learner_->wait(wait);
   beats_.round();
   roster_.beat.store(beats_.name(), std::memory_order_release);
-  if (!imports_.empty()) carry_out(learner_.round(wait));
+  if (!imports_.empty()) carry_out(learner_->round(wait));
 }
 
 bool RankExecutor::node_needs(const Roster::Beat& beat) const {
@@ -109,7 +117,7 @@ bool RankExecutor::log(const Roster::Beat& beat) {
   if (!beat.is_round && !(connected() && (roster_.learning || node_needs(beat)))) return false;
   const std::uint64_t unread = roster_.log_written - roster_.log_read;
   if (unread >= Roster::logged_beats) return true;
-  roster_.log[roster_.log_written % Roster::logged_beats] = beat;
+  roster_.log[roster_.log_written % Roster::logged_beats] = {beat.is_round, beat.wait, beats_.name()};
   ++roster_.log_written;
   return node_needs(beat) || unread >= Roster::logged_beats / 2;
 }
@@ -163,8 +171,15 @@ bool RankExecutor::due(const Import& import) const {
          gate.value <= awaited_.value;
 }
 
+// The news of a barrier can overtake a reader's `done`, and the next store would then end its import.
+bool RankExecutor::due(const Export& one) const {
+  return one.state == Export::State::lent && one.life != 0 && !round_ &&
+         beats_.count() >= one.lent_at + one.life;
+}
+
 std::uint64_t RankExecutor::pages_due() const {
   std::uint64_t pages = 0;
+  for (const Export& one : exports_) pages += due(one) && !one.punctual.suspended() ? one.run.count : 0;
   for (const Import& import : imports_)
     pages += due(import) && !import.punctual.suspended() ? import.run.count : 0;
   return pages;
@@ -173,6 +188,9 @@ std::uint64_t RankExecutor::pages_due() const {
 void RankExecutor::go_on() {
   for (Import& import : imports_) {
     if (due(import)) import.punctual.refute();
+  }
+  for (Export& one : exports_) {
+    if (due(one)) one.punctual.refute();
   }
 }
 

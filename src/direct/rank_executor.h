@@ -4,20 +4,25 @@
 // every reader that it has sent them to is `done`. The rest only says when to try.
 #pragma once
 
-#include <functional>
+#include <memory>
 
 #include "core/roster.h"
 #include "core/task.h"
+#include "core/trust.h"
 #include "direct/lanes.h"
 #include "direct/own_pages.h"
-#include "exchange/learner.h"
+#include "exchange/beats.h"
+#include "exchange/plan.h"
 
 namespace fdsm {
+
+class Learner;
 
 /// One thread at a time calls it, and nothing in it waits.
 class RankExecutor {
  public:
-  RankExecutor(Roster& roster, OwnPages& pages) : roster_(roster), pages_(pages) {}
+  RankExecutor(Roster& roster, OwnPages& pages);
+  ~RankExecutor();
   /// Until then it only counts beats.
   void connect(Lanes& lanes);
   [[nodiscard]] bool connected() const { return lanes_ != nullptr; }
@@ -45,7 +50,7 @@ class RankExecutor {
   /// An import shows the word at that value or above. If not, it is asked for again, to come when the word
   /// is.
   [[nodiscard]] bool reached(const call::Wait& wait);
-  /// How many pages that are due after the last barrier or wait have yet to come.
+  /// How many pages that are due after the last barrier or wait have yet to come, or to come back.
   [[nodiscard]] std::uint64_t pages_due() const;
   /// The rank goes on without those, and is slower to wait for them again.
   void go_on();
@@ -84,8 +89,11 @@ class RankExecutor {
     PageRun run;
     std::uint64_t serial = 0;
     std::optional<When> wanted;
+    std::uint32_t life = 0;  ///< As in msg::Import.
     Lanes::Lane lane{};
     State state = State::returned;
+    std::uint64_t lent_at = 0;  ///< A count of beats.
+    Trust punctual{};
   };
   struct Step : std::suspend_always {
     OwnPages& pages;
@@ -104,6 +112,7 @@ class RankExecutor {
   }
   [[nodiscard]] Import* import_of(PageId page);
   [[nodiscard]] bool due(const Import& import) const;
+  [[nodiscard]] bool due(const Export& one) const;
   [[nodiscard]] bool due(const When& when);
   [[nodiscard]] bool node_needs(const Roster::Beat& beat) const;
 
@@ -122,7 +131,7 @@ class RankExecutor {
   std::uint64_t edition_ = 0;    ///< Of the roster.
   std::vector<Import> imports_;  ///< By their first pages, which stand for them in the learner.
   std::vector<Export> exports_;  ///< Likewise.
-  Learner learner_;
+  std::unique_ptr<Learner> learner_;
   Beats beats_;
   std::uint64_t barriers_ = 0;
   std::uint64_t last_beat_ = 0;         ///< That had a plan.

@@ -85,6 +85,7 @@ void RankExecutor::receive() {
     if (record.kind != Kind::done || one->state != Export::State::lent) continue;
     roster_.exports[one->slot].lent = 0;
     one->state = Export::State::returned;
+    one->punctual.confirm();
     to_open_.push_back(&*one);
     if (planted("rank-opens-before-last-done"))
       for (const Export& other : exports_) roster_.exports[other.slot].lent = 0;
@@ -127,6 +128,7 @@ Task RankExecutor::send_due() {
     const When when = std::exchange(one.wanted, {}).value_or(When{});
     lanes_->send(one.lane, {LaneRecord::Kind::data, one.serial, when.beat, when.gate}, {bytes, sendings_});
     one.state = Export::State::lent;
+    one.lent_at = beats_.count_at(when.beat).value_or(beats_.count());
   }
 }
 

@@ -78,7 +78,9 @@ struct Engine::Parts {
                                         Pushes{[this](ProcessId process, PageId page, Access access) {
                                                  exchange.foreseen(process, page, access);
                                                },
-                                               [this](PageId page) { return exchange.handles(page); }});
+                                               [this](PageId page) { return exchange.handles(page); },
+                                               [this](PageId page) { return exchange.watches(page); },
+                                               [this](PageId page) { return exchange.spares(page); }});
   }
 
   template <class Kind>
@@ -394,6 +396,8 @@ void Engine::count_board_meetings(std::uint64_t more) {
   parts_->context.counters.board_meetings += more;
   parts_->ranks_have_met = true;
 }
+
+std::vector<SlowEdge> Engine::slow_edges() const { return parts_->exchange.slow_edges(); }
 
 std::vector<Contention> Engine::take_contention(std::size_t most) {
   return parts_->coherence.take_contention(most);

@@ -8,6 +8,7 @@
 #include "core/calls.h"
 #include "core/contention.h"
 #include "core/counters.h"
+#include "core/fallback.h"
 #include "core/kin.h"
 #include "core/ports.h"
 #include "core/settings.h"
@@ -101,6 +102,8 @@ class Engine {
   void count_board_meetings(std::uint64_t more);
   /// The most contended pages since the last call, worst first.
   [[nodiscard]] std::vector<Contention> take_contention(std::size_t most);
+  /// Of the ranks that are here, or were last.
+  [[nodiscard]] std::vector<SlowEdge> slow_edges() const;
   /// Set if peers know a higher incarnation of this node, as after a clock was set back. The node can do
   /// nothing until it starts again with a higher one still.
   [[nodiscard]] std::optional<Incarnation> superseded_by() const;

@@ -18,8 +18,15 @@ class Beats {
 
   void barrier(std::uint64_t number) { add(number << round_bits); }
   void round() { add(name() + 1); }
-  /// A barrier that has no number, since no node has held it.
-  void board() { add((name() | ((1U << round_bits / 2) - 1)) + 1); }
+  /// The last of so many barriers that have no numbers, since no node has held them.
+  void board(std::uint64_t meetings) {
+    constexpr std::uint64_t rounds = 1U << round_bits / 2;
+    add((name() / rounds + (meetings < rounds / 2 ? meetings : 1)) * rounds);
+  }
+  /// Between two of the names that ranks give, which number every barrier.
+  [[nodiscard]] static std::uint64_t barriers_between(std::uint64_t earlier, std::uint64_t later) {
+    return later > earlier ? (later >> round_bits) - (earlier >> round_bits) : 0;
+  }
 
   /// The count of the first beat with that name or a later one. Empty if that is long past, or still to come.
   [[nodiscard]] std::optional<std::uint64_t> count_at(std::uint64_t name) const {

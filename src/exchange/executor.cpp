@@ -59,19 +59,27 @@ void Executor::beat(ProcessId process, std::uint64_t name, const Plan& next) {
   merge_groups(member.next_fetched);
   merge_groups(member.next_dropped);
   behind_ |= !member.to_drop.empty() || !member.to_fetch.empty();
+  expect_drops(process, member.next_dropped);
+}
 
+void Executor::expect_drops(ProcessId process, const Groups& groups) {
   to_unmap_.clear();
-  for (const PageGroup group : member.next_dropped)
-    group.for_each([&](PageId id) { to_unmap_.push_back(id); });
+  for (const PageGroup group : groups) group.for_each([&](PageId id) { to_unmap_.push_back(id); });
   if (!to_unmap_.empty()) context_.ports.memory.expect_discard(process, to_unmap_);
 }
 
 void Executor::amend(ProcessId process, const Plan& more) {
   const auto member = members_.find(process);
-  if (member == members_.end() || more.fetch.empty()) return;
+  if (member == members_.end() || (more.fetch.empty() && more.drop.empty())) return;
+  Groups& dropped = member->second.next_dropped;
+  const Groups before = std::exchange(dropped, {});
   take(member->second, more);
+  merge_groups(dropped);
+  expect_drops(process, dropped);
+  dropped.insert(dropped.end(), before.begin(), before.end());
+  merge_groups(dropped);
   merge_groups(member->second.next_fetched);
-  behind_ = true;
+  behind_ |= !more.fetch.empty();
 }
 
 bool Executor::awaits_beat(ProcessId process, bool barrier) const {
@@ -114,7 +122,6 @@ void Executor::carry_out(ProcessId process, Member& member) {
   given_up_ = member.to_drop;
   coherence_.puller().drop(member.to_drop);
   std::erase_if(member.to_drop, [](PageGroup group) { return group.pages == 0; });
-  before_pulls_();
   std::erase_if(member.to_fetch, [&](Fetch& fetch) {
     fetch.group.pages &= mask_in(given_up_, fetch.group.first);
     fetch.group.for_each([&](PageId id) {

@@ -1,4 +1,5 @@
-// Carries out the plans of this node's processes, as pulls and drops by groups of pages.
+// Carries out the plans of this node's processes, as pulls and drops by groups of pages. What a process
+// imports is not pulled for it.
 #pragma once
 
 #include <map>
@@ -10,10 +11,7 @@ namespace fdsm {
 
 class Executor {
  public:
-  /// `before_pulls` is called when copies have been given up. What a process imports by then is not pulled
-  /// for it.
-  Executor(Context& context, Coherence& coherence, std::function<void()> before_pulls)
-      : context_(context), coherence_(coherence), before_pulls_(std::move(before_pulls)) {}
+  Executor(Context& context, Coherence& coherence) : context_(context), coherence_(coherence) {}
 
   /// The process has come to the beat with that name. Has what other nodes have asked for at it sent, and the
   /// plan that was proposed for it carried out, and takes `next` for the beat after it.
@@ -60,11 +58,11 @@ class Executor {
   /// Without the pages whose copies some process is using, or has been sent early.
   [[nodiscard]] PageGroup unneeded(PageGroup group, const Member& asking) const;
   [[nodiscard]] bool being_unmapped();
+  void expect_drops(ProcessId process, const Groups& groups);
   void carry_out(ProcessId process, Member& member);
 
   Context& context_;
   Coherence& coherence_;
-  std::function<void()> before_pulls_;
   std::map<ProcessId, Member> members_;
   std::vector<PageId> to_unmap_;
   Groups given_up_;

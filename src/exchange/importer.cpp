@@ -7,185 +7,152 @@ namespace {
 
 /// So many uses pay for an import's beginning and end.
 constexpr std::uint64_t paying_uses = 8;
-constexpr std::uint32_t longest_import_rest = 1024;
+/// The ways out of loops, and a node's other readers, are learnt from such ends. Later ones double the rest.
+constexpr std::uint32_t free_early_ends = 3;
+constexpr std::uint32_t most_doublings = 10;
 constexpr std::size_t most_import_rests = 65536;
 /// Learning a page afresh costs a few faults, so it is done once in so many early ends.
-constexpr int suspect_ends = 3;
+constexpr std::uint32_t suspect_ends = 3;
 /// Nothing shows that an imported page is still used, so it goes back on trial after so many beats, as the
 /// program grows older. All ranks' do so together.
 constexpr std::uint64_t shortest_term = 32768;
 constexpr std::uint64_t longest_term = 262144;
 /// The strips that a program starts with are all imported within fewer.
 constexpr std::uint64_t settled_uses = 24;
-constexpr std::uint32_t review_beats = 16;
+/// New strips may have replaced old ones, which therefore go back on trial sooner.
 constexpr std::uint64_t reviewed_for_a_new_page = 4;
-/// A timetable learns of no longer gap.
-constexpr std::uint64_t oldest_retiring_age = 8192;
-/// For one that follows another rank's, and ends with that.
-constexpr std::uint64_t never_expires = UINT64_MAX;
 
 }  // namespace
 
-bool ImportRests::note_end(const Imports::Import& import) {
-  if (import.expires_at == never_expires) return false;
+bool ImportRests::note_end(PageRun run, bool early, Fallback reason) {
   if (rests_.size() >= most_import_rests) rests_.clear();
   bool suspect = false;
-  for (const PageId page : import.run.pages()) {
+  for (const PageId page : run.pages()) {
     Rest& rest = rests_[page];
     if (rest.left != 0) continue;
-    rest.left = rest.length =
-        import.uses >= paying_uses ? rest.length / 2 : std::min(2 * rest.length + 1, longest_import_rest);
-    suspect |= import.uses < paying_uses && std::popcount(rest.length) % suspect_ends == 0;
+    rest.early_ends =
+        early ? rest.early_ends + 1 : std::min(rest.early_ends, free_early_ends + most_doublings) / 2;
+    const std::uint32_t doublings = rest.early_ends - std::min(rest.early_ends, free_early_ends);
+    rest.left = 1U << std::min(doublings, most_doublings);
+    rest.reason = reason;
+    suspect |= early && doublings % suspect_ends == 1;
   }
   return suspect;
 }
 
-bool ImportRests::rests(PageId page, std::uint64_t beat) {
+std::optional<Fallback> ImportRests::rests(PageId page, std::uint64_t beat) {
   const auto found = rests_.find(page);
-  if (found == rests_.end()) return false;
+  if (found == rests_.end()) return std::nullopt;
   Rest& rest = found->second;
   if (rest.left != 0 && std::exchange(rest.beat, beat) != beat) --rest.left;
-  return rest.left != 0;
+  return rest.left != 0 ? std::optional{rest.reason} : std::nullopt;
 }
 
 template <class Visit>
-void Importer::split(PageRun run, Visit visit) {
-  while (run.count != 0) {
-    Imports::Import* const import = imports_.find(process_, run);
-    const bool inside = import != nullptr && import->run.first <= run.first;
-    const PageId end = import == nullptr ? run.end()
-                       : inside          ? std::min(run.end(), import->run.end())
-                                         : import->run.first;
-    visit(PageRun::between(run.first, end), inside ? import : nullptr);
-    run = PageRun::between(end, run.end());
+void Importer::outside_imports(PageRun run, Visit visit) {
+  while (const Imports::Import* const import = imports_.find(process_, run)) {
+    if (run.first < import->run.first) visit(PageRun::between(run.first, import->run.first));
+    if (import->run.end() >= run.end()) return;
+    run = PageRun::between(import->run.end(), run.end());
   }
+  visit(run);
 }
 
-void Importer::divide(Learner& learner) {
-  const Roster* const roster = context_.ports.memory.roster(process_);
-  const bool able = roster != nullptr && roster->has_address;
-  const std::uint64_t now = learner.beats().count();
-  const std::uint64_t term = std::clamp(std::bit_ceil(4 * now), shortest_term, longest_term);
-  expires_at_ = (now / term + 1) * term;
-  own_beat_ = able ? roster->beat.load() : 0;
+void Importer::divide(Learner& learner, std::uint64_t own_beat) {
   rest_.fetch.clear();
   rest_.drop.clear();
-  entrusted_.clear();
-  candidates_.clear();
-  review_ = review_.beats > 1 ? Review{review_.pages, review_.beats - 1} : Review{};
-  if (now >= next_expiry_ || review_.pages != 0) end_retired(now);
-  for (const Plan::Fetch& fetch : learner.plan().fetch) {
-    split(fetch.run, [&](PageRun part, Imports::Import* import) {
-      if (import == nullptr) {
-        rest_.fetch.push_back({part, fetch.when, fetch.mapped});
-        if (able && fetch.mapped) propose(rest_.fetch.back(), learner);
-        return;
-      }
-      ++import->uses;
-      review(*import);
-      // Planning it at every beat would cost the rank's core more than its end does, once.
-      if (import->uses == 1) import->first_used_at = now;
-      if (import->uses >= paying_uses && now >= import->first_used_at + retiring_age_ &&
-          part.count == import->run.count && import->expires_at > now && !learner.is_declared(part.first)) {
-        import->settles_at = now + 1 + (settled_uses - paying_uses) * learner.period(part.first);
-        next_expiry_ = std::min(next_expiry_, import->expires_at);
-        for (const PageId page : part.pages()) learner.retire(page);
-        return;
-      }
-      entrusted_.push_back({part, fetch.when});
-      if (!fetch.mapped) std::ranges::for_each(part.pages(), [&](PageId page) { learner.vouch(page); });
-      // Only at the process's latest beat is it sure to have no use for the pages.
-      if (now < import->expires_at || !able) return;
-      roster->log_read == roster->log_written ? imports_.end(part) : rest_.drop.push_back(part);
-    });
-  }
-  for (const PageRun run : learner.plan().drop) {
-    split(run, [&](PageRun part, const Imports::Import* import) {
-      if (import == nullptr) rest_.drop.push_back(part);
-    });
-  }
-}
-
-void Importer::end_retired(std::uint64_t now) {
-  next_expiry_ = never_expires;
-  const PageId end{context_.layout.block_pages()};
-  for (PageId from{}; from < end;) {
-    Imports::Import* const import = imports_.find(process_, PageRun::between(from, end));
-    if (import == nullptr) return;
-    from = import->run.end();
-    if (import->settles_at == 0) continue;
-    if (now >= import->settles_at) import->uses = settled_uses, review(*import);
-    if (now >= import->expires_at) {
-      imports_.end(PageRun{import->run});
-    } else {
-      next_expiry_ = std::min(next_expiry_, import->expires_at);
-    }
-  }
-}
-
-void Importer::review(Imports::Import& import) {
-  if (import.run.count > review_.pages || import.uses < settled_uses || import.expires_at == never_expires)
-    return;
-  if (std::exchange(import.expires_at, 0) != 0) review_.pages -= import.run.count;
-}
-
-void Importer::propose(const Plan::Fetch& fetch, Learner& learner) {
-  for (const PageId page : fetch.run.pages()) {
-    if (rests_.rests(page, learner.beats().name())) continue;
-    const std::optional<Lesson> lesson = learner.lesson(page);
-    if (!lesson) continue;
-    Candidate* const last = candidates_.empty() ? nullptr : &candidates_.back();
-    if (last != nullptr && last->run.end() == page && last->when == fetch.when && last->lesson == *lesson) {
-      ++last->run.count;
-    } else if (candidates_.size() < Roster::capacity) {
-      const bool is_new =
-          !rests_.was_imported(page) && learner.beats().count() > settled_uses * learner.period(page);
-      candidates_.push_back({{page}, fetch.when, *lesson, is_new});
-    }
-  }
-}
-
-void Importer::ask() {
-  if (candidates_.empty()) return;
+  for (const PageRun run : learner.plan().drop)
+    outside_imports(run, [&](PageRun part) { rest_.drop.push_back(part); });
+  for (const Plan::Fetch& fetch : learner.plan().fetch)
+    outside_imports(fetch.run,
+                    [&](PageRun part) { rest_.fetch.push_back({part, fetch.when, fetch.mapped}); });
+  // A process that has gone on would follow the cues from the wrong beat.
   const Roster* const roster = context_.ports.memory.roster(process_);
-  if (roster == nullptr || roster->beat != own_beat_) return candidates_.clear();
+  if (roster == nullptr || !roster->has_address || !context_.lending() || roster->beat != own_beat) return;
+  expire(learner.beats().count(), 0);
   std::uint64_t new_pages = 0;
-  for (const Candidate& one : candidates_) {
-    imports_.ask(process_, one.run, {own_beat_ + 1, one.when}, one.lesson, expires_at_);
-    if (one.is_new && imports_.find(process_, {one.run.first}) != nullptr) new_pages += one.run.count;
+  for (auto next = rest_.fetch.begin(); next != rest_.fetch.end();) {
+    Plan::Fetch whole = *next;
+    for (++next; next != rest_.fetch.end() && next->run.first == whole.run.end() && next->when == whole.when;)
+      whole.run.count += next++->run.count;
+    new_pages += propose(whole, learner, own_beat);
   }
-  if (new_pages != 0) review_ = {std::max(review_.pages, reviewed_for_a_new_page * new_pages), review_beats};
+  expire(learner.beats().count(), new_pages);
 }
 
-void Importer::follow(const Importer& other, Learner& learner) {
-  for (const Candidate& one : other.candidates_) {
-    const Roster* const roster = context_.ports.memory.roster(process_);
-    const auto shares = [&](PageId page) {
-      return page < one.run.end() && learner.has_loaded(page) &&
-             imports_.find(other.process_, {page}) != nullptr;
-    };
-    for (PageRun part{one.run.first, 0}; roster != nullptr && part.first < one.run.end();) {
-      for (; shares(part.end()); ++part.count) learner.vouch(part.end());
-      imports_.ask(process_, part, {roster->beat + 1, one.when}, one.lesson, never_expires);
-      part = {PageId{raw(part.end()) + 1}, 0};
+std::uint64_t Importer::propose(const Plan::Fetch& fetch, Learner& learner, std::uint64_t own_beat) {
+  // Pages that only a stream has asked for have a trial first.
+  const auto is_proved = [&](PageId page) { return learner.has_proved(page) || imports_.covers(page); };
+  std::uint64_t new_pages = 0;
+  for (PageRun part{fetch.run.first}; part.first < fetch.run.end(); part = {part.end()}) {
+    const std::optional<Lesson> lesson = learner.lesson(part.first);
+    while (part.end() < fetch.run.end() && learner.lesson(part.end()) == lesson &&
+           is_proved(part.end()) == is_proved(part.first) &&
+           learner.writer_of(part.end()) == learner.writer_of(part.first))
+      ++part.count;
+    if (!lesson) continue;
+    std::optional<Fallback> obstacle;
+    for (const PageId page : part.pages()) {
+      if (const auto reason = rests_.rests(page, learner.beats().name())) obstacle = reason;
+    }
+    // It is needed in two rounds running, so its writer cannot know when its reader is done.
+    if (fetch.when != Gate{} && fetch.when.value <= lesson->mailbox.value) obstacle = Fallback::overwritten;
+    if (obstacle) {
+      fallbacks_.note(learner, part.first, *obstacle);
+    } else if (is_proved(part.first)) {
+      new_pages += ask({part, fetch.when}, *lesson, learner, own_beat);
     }
   }
+  return new_pages;
 }
 
-Plan Importer::take_back(const Imports::Import& import, Learner& learner) {
-  std::erase_if(candidates_, [&](const Candidate& one) { return one.run.overlaps(import.run); });
-  // A use that it lacked a cue for has taught nothing, so the next must come while it is still planned.
+std::uint64_t Importer::ask(const Plan::Fetch& fetch, const Lesson& lesson, Learner& learner,
+                            std::uint64_t own_beat) {
   const std::uint64_t now = learner.beats().count();
-  if (import.settles_at != 0 && now < import.expires_at && import.expires_at != 0)
-    retiring_age_ = std::clamp(2 * (now - import.first_used_at), retiring_age_, oldest_retiring_age);
-  for (const PageId page : import.run.pages()) learner.doubt(page);
-  Plan again;
-  for (const auto* fetches : {&entrusted_, &rest_.fetch}) {
-    for (const Plan::Fetch& fetch : *fetches) {
-      if (fetch.run.overlaps(import.run)) again.fetch.push_back({fetch.run.within(import.run), fetch.when});
-    }
+  const std::uint64_t period = learner.period(fetch.run.first);
+  const bool is_new = !rests_.was_imported(fetch.run.first) && now > settled_uses * period;
+  std::uint64_t pages = 0;
+  for (Imports::Import* const import :
+       imports_.ask(process_, fetch.run, {own_beat + 1, fetch.when}, lesson)) {
+    import->asked_at = now;
+    import->period = period;
+    for (const PageId page : import->run.pages()) learner.locate(page, import->owner.node);
+    learner.retire(import->run);
+    pages += import->run.count;
   }
-  return again;
+  if (pages < fetch.run.count) fallbacks_.note(learner, fetch.run.first, Fallback::no_room);
+  return is_new ? pages : 0;
+}
+
+void Importer::expire(std::uint64_t now, std::uint64_t new_pages) {
+  const bool all = now >= term_ends_at_;
+  if (!all && new_pages == 0) return;
+  const std::uint64_t term = std::clamp(std::bit_ceil(4 * now), shortest_term, longest_term);
+  if (all) term_ends_at_ = (now / term + 1) * term;
+  to_review_ += static_cast<std::int64_t>(reviewed_for_a_new_page * new_pages);
+  const PageId end{context_.layout.block_pages()};
+  for (PageId from{}; from < end && (all || to_review_ > 0);) {
+    const Imports::Import* const import = imports_.find(process_, PageRun::between(from, end));
+    if (import == nullptr) break;
+    from = import->run.end();
+    if (!all && now < import->asked_at + settled_uses * import->period) continue;
+    if (!all) to_review_ -= static_cast<std::int64_t>(import->run.count);
+    imports_.end(PageRun{import->run}, {});
+  }
+  to_review_ = std::min<std::int64_t>(to_review_, 0);
+}
+
+void Importer::note_end(const Imports::Ended& ended, Learner& learner, bool taught) {
+  const Imports::Import& import = ended.import;
+  const std::optional<Fallback> reason = ended.cause.reason;
+  if (reason) fallbacks_.note(learner, import.run.first, *reason);
+  const bool early =
+      reason && !taught && learner.beats().count() < import.asked_at + paying_uses * import.period;
+  if (!rests_.note_end(import.run, early, reason.value_or(Fallback::disturbed))) return;
+  // A cue that is right every second time can pass all its trials, and keep the right one from being learnt.
+  for (const PageId page : import.run.pages()) {
+    if (const auto lesson = learner.lesson(page); lesson && !lesson->declared) learner.forget(page);
+  }
 }
 
 }  // namespace fdsm

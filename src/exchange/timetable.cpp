@@ -23,6 +23,7 @@ void Timetable::rewind() {
   due_.clear();
   expected_.clear();
   on_trial_.clear();
+  retired_.clear();
   for (auto& [page, entry] : entries_) {
     entry.used_at = entry.expected_at = 0;
     entry.next.reset();
@@ -39,9 +40,14 @@ void Timetable::teach(PageId page, Lesson& lesson) const {
   }
 }
 
-std::uint32_t Timetable::period(PageId page) const {
-  const auto found = entries_.find(page);
-  return found != entries_.end() ? found->second.next.value_or(Expectation{}).gap : 0;
+void Timetable::imitate(const Timetable& other, PageId page, std::uint64_t ago) {
+  const auto theirs = other.entries_.find(page);
+  if (theirs == other.entries_.end() || ago >= count_ || !site_at(count_ - ago)) return;
+  Entry& entry = entries_[page] = theirs->second;
+  entry.next.reset();
+  entry.expected_at = entry.expected_at == other.count_ && ago == 0 ? count_ : 0;
+  if (entry.expected_at != 0 && entry.now.on_trial) on_trial_.push_back(page);
+  schedule(page, entry, count_ - ago);
 }
 
 void Timetable::adopt(PageId page, const Lesson& lesson) {
@@ -51,17 +57,48 @@ void Timetable::adopt(PageId page, const Lesson& lesson) {
   expected_.push_back(page);
 }
 
-void Timetable::retire(PageId page) {
-  const auto found = entries_.find(page);
-  if (found == entries_.end()) return;
-  found->second.used_at = found->second.expected_at = 0;
-  found->second.next.reset();
+void Timetable::retire(PageRun run) {
+  retired_.push_back({run, entries_[run.first].used_at});
+  for (const PageId page : run.pages()) {
+    Entry& entry = entries_[page];
+    entry.used_at = entry.expected_at = 0;
+    entry.next.reset();
+  }
 }
 
-void Timetable::doubt(PageId page) {
-  const auto found = entries_.find(page);
-  if (found == entries_.end()) return;
-  for (Cue& cue : found->second.cues) cue.next_trial = 0;
+void Timetable::follow_cues(Retired& retired) const {
+  const auto entry = entries_.find(retired.run.first);
+  std::uint64_t& used_at = retired.used_at;
+  if (entry == entries_.end() || !site_at(used_at)) return void(used_at = 0);
+  const auto& cues = entry->second.cues;
+  std::vector<std::uint32_t> visited(cues.size());
+  for (std::uint64_t beat = used_at; beat < count_; ++beat) {
+    bool due = false;
+    for (std::size_t number = 0; number < cues.size(); ++number) {
+      const Cue& cue = cues[number];
+      if (cue.site != log_[beat % logged_beats] || cue.after != log_[used_at % logged_beats]) continue;
+      visited[number] += beat != used_at ? 1 : 0;
+      due |= visited[number] == cue.visits && !cue.trust.suspended();
+    }
+    if (!due) continue;
+    used_at = beat + 1;
+    std::ranges::fill(visited, 0);
+  }
+}
+
+std::optional<std::uint64_t> Timetable::resume(PageRun run, bool in_doubt) {
+  const auto found = std::ranges::find(retired_, run, &Retired::run);
+  if (found == retired_.end()) return std::nullopt;
+  follow_cues(*found);
+  const std::uint64_t used_at = found->used_at;
+  retired_.erase(found);
+  for (const PageId page : run.pages()) {
+    const auto entry = entries_.find(page);
+    if (entry == entries_.end()) continue;
+    for (Cue& cue : entry->second.cues) cue.next_trial = in_doubt ? 0 : cue.next_trial;
+    if (used_at != 0) schedule(page, entry->second, used_at);
+  }
+  return used_at != 0 ? std::optional{count_ - used_at} : std::nullopt;
 }
 
 Timetable::Entry* Timetable::find(const Due& due) {
@@ -84,6 +121,9 @@ std::span<const PageId> Timetable::beat(std::uint32_t site) {
   log_.resize(std::min(count_ + 1, logged_beats));
   log_[count_ % logged_beats] = site;
   ++sites_[site].visits;
+  // Before the log wraps round.
+  if (count_ % (logged_beats / 4) == 0)
+    std::ranges::for_each(retired_, [&](Retired& one) { follow_cues(one); });
   presumed_.clear();
   for (const PageId page : expected_) {
     const auto found = entries_.find(page);
@@ -94,23 +134,35 @@ std::span<const PageId> Timetable::beat(std::uint32_t site) {
     if (entry.now.on_trial) on_trial_.push_back(page);
     if (!entry.now.presumed) continue;
     presumed_.push_back(page);
-    schedule(page, entry);
+    schedule(page, entry, count_);
   }
   expected_.clear();
   return presumed_;
 }
 
-void Timetable::schedule(PageId page, Entry& entry) {
-  entry.used_at = count_;
+std::uint32_t Timetable::visits(std::uint32_t site, std::uint64_t from, std::uint64_t to) {
+  if (from >= to) return 0;
+  if (const std::tuple asked{site, from, to}; std::exchange(counted_, asked) != asked) {
+    counted_visits_ = 0;
+    for (std::uint64_t beat = from + 1; beat <= to; ++beat)
+      counted_visits_ += log_[beat % logged_beats] == site ? 1 : 0;
+  }
+  return counted_visits_;
+}
+
+void Timetable::schedule(PageId page, Entry& entry, std::uint64_t used_at) {
+  entry.used_at = used_at;
   for (std::size_t number = 0; number < entry.cues.size(); ++number) {
     const Cue& cue = entry.cues[number];
-    if (cue.after != log_[count_ % logged_beats]) continue;
-    std::vector<Due>& list = due_[{cue.site, sites_[cue.site].visits + cue.visits}];
+    if (cue.after != log_[used_at % logged_beats]) continue;
+    const std::uint32_t past = visits(cue.site, used_at, count_);
+    if (past > cue.visits || (past == cue.visits && cue.site != log_[count_ % logged_beats])) continue;
+    std::vector<Due>& list = due_[{cue.site, sites_[cue.site].visits + cue.visits - past}];
     if (list.size() >= long_due_list && list.size() == list.capacity()) {
       std::erase_if(list, [&](const Due& due) { return find(due) == nullptr; });
       list.reserve(2 * list.size());
     }
-    list.push_back({page, count_, static_cast<std::uint8_t>(number)});
+    list.push_back({page, used_at, static_cast<std::uint8_t>(number)});
   }
 }
 
@@ -162,10 +214,14 @@ void Timetable::judge() {
   std::uint32_t site = 0;
   for (const PageId page : on_trial_) {
     Entry* const entry = expected_now(page);
-    if (entry == nullptr) continue;
+    if (entry == nullptr || !entry->now.on_trial) continue;
     Cue& cue = entry->cues[entry->now.cue];
-    site = cue.site;
     const bool right = entry->now.seen;
+    entry->now.on_trial = false;
+    // The loop has ended, which no cue can foresee. A short loop's would otherwise fail every other trial.
+    if (!right && cue.used_after != log_[count_ % logged_beats]) continue;
+    cue.used_after = log_[count_ % logged_beats];
+    site = cue.site;
     if (!std::exchange(cue.judged, true)) novices += right ? 1 : -1;
     right ? cue.trust.confirm() : cue.trust.refute();
     right&& cue.trust.level() > 0 ? put_off_trial(cue, entry->now.gap) : void(cue.next_trial = 0);
@@ -181,8 +237,8 @@ void Timetable::use(PageId page, bool certain) {
   const bool expected = entry.expected_at == count_;
   if (expected && (certain || !entry.now.presumed)) entry.now.seen = true;
   if (entry.used_at == count_) return;
-  if (!expected) learn(entry);
-  schedule(page, entry);
+  if (!expected) learn(entry, certain);
+  schedule(page, entry, count_);
 }
 
 void Timetable::vouch(PageId page) {
@@ -203,22 +259,22 @@ void Timetable::refute(PageId page) {
   if (!std::exchange(cue.judged, true)) novices = std::max(novices - 1, -most_novices);
 }
 
-void Timetable::learn(Entry& entry) {
+void Timetable::learn(Entry& entry, bool certain) {
   if (entry.used_at == 0 || count_ - entry.used_at >= logged_beats) return;
-  Cue fresh{.after = log_[entry.used_at % logged_beats], .site = log_[(count_ - 1) % logged_beats]};
-  if (const std::pair between{entry.used_at, count_}; std::exchange(counted_, between) != between) {
-    counted_visits_ = 0;
-    for (std::uint64_t beat = entry.used_at + 1; beat < count_; ++beat)
-      counted_visits_ += log_[beat % logged_beats] == fresh.site ? 1 : 0;
-  }
-  fresh.visits = counted_visits_;
+  Cue fresh{.after = log_[entry.used_at % logged_beats],
+            .site = log_[(count_ - 1) % logged_beats],
+            .used_after = log_[count_ % logged_beats]};
+  fresh.visits = visits(fresh.site, entry.used_at, count_ - 1);
+  // That a stream has run on too far says nothing of the other cues at its site.
+  fresh.judged = !certain;
   entry.now.gap = static_cast<std::uint32_t>(count_ - entry.used_at);
   const auto worth = [](const Cue& cue) { return cue.trust.suspended() ? 0 : 1 + cue.trust.level(); };
   Cue* weakest = nullptr;
   std::ptrdiff_t rivals = 0;
   for (Cue& cue : entry.cues) {
     if (cue.after != fresh.after) continue;
-    if (cue.site == fresh.site && cue.visits == fresh.visits) return;
+    if (cue.site == fresh.site && cue.visits == fresh.visits)
+      return cue.trust.suspended() ? cue.trust.confirm() : void();
     ++rivals;
     if (weakest == nullptr || worth(cue) <= worth(*weakest)) weakest = &cue;
   }

@@ -41,8 +41,6 @@ class Timetable {
   /// False if the beats with those counts are known to be at different sites.
   [[nodiscard]] bool alike(std::uint64_t earlier, std::uint64_t later) const;
   [[nodiscard]] bool expects(PageId page) { return expected_now(page) != nullptr; }
-  /// Beats from its last use to the next beat, if it is expected after that. Otherwise zero.
-  [[nodiscard]] std::uint32_t period(PageId page) const;
   /// Fetching it for this beat has not spared a fault.
   void refute(PageId page);
   /// Its next use is to teach nothing.
@@ -55,10 +53,15 @@ class Timetable {
   void teach(PageId page, Lesson& lesson) const;
   /// The page has those cues, which are never put on trial, and is expected after the next beat.
   void adopt(PageId page, const Lesson& lesson);
-  /// The page is forecast no more, until a use takes up its cues.
-  void retire(PageId page);
-  /// Each of its cues is put on trial when it is next acted on.
-  void doubt(PageId page);
+  /// The page is as it is there, but that it was last used so many beats ago.
+  void imitate(const Timetable& other, PageId page, std::uint64_t ago);
+  /// Its use after the last beat but one has gone unnoticed.
+  void used_before(PageId page) { entries_[page].used_at = count_ - 1; }
+  /// Another timetable follows these pages' cues from now on, and this one does nothing for them.
+  void retire(PageRun run);
+  /// It goes on as if it had forecast them all along, with each cue on trial if they are `in_doubt`. Returns
+  /// how many beats ago they were last presumed to be used, if that is known.
+  std::optional<std::uint64_t> resume(PageRun run, bool in_doubt);
 
  private:
   struct Cue {
@@ -68,6 +71,7 @@ class Timetable {
     Trust trust;
     bool judged = false;
     std::uint64_t next_trial = 0;
+    std::uint32_t used_after = 0;  ///< The site at which it was last right.
   };
   struct Expectation {
     std::uint32_t gap = 0;  ///< Beats since the last use.
@@ -88,14 +92,21 @@ class Timetable {
     std::uint64_t used_at = 0;
     std::uint8_t cue = 0;
   };
+  struct Retired {
+    PageRun run;
+    std::uint64_t used_at = 0;  ///< As last worked out. Zero if that cannot be done.
+  };
   struct Site {
     std::uint64_t visits = 0;
     int novices = 0;  ///< How many more of its cues have lately passed their first trial than have failed it.
   };
 
   void put_off_trial(Cue& cue, std::uint32_t gap) const;
-  void learn(Entry& entry);
-  void schedule(PageId page, Entry& entry);
+  void learn(Entry& entry, bool certain);
+  void schedule(PageId page, Entry& entry, std::uint64_t used_at);
+  /// After the beat `from`, up to and with `to`.
+  [[nodiscard]] std::uint32_t visits(std::uint32_t site, std::uint64_t from, std::uint64_t to);
+  void follow_cues(Retired& retired) const;
   [[nodiscard]] Entry* find(const Due& due);
   [[nodiscard]] Entry* expected_now(PageId page);
 
@@ -108,8 +119,9 @@ class Timetable {
   std::vector<PageId> expected_;  ///< After the next beat.
   std::vector<PageId> presumed_;
   std::vector<PageId> on_trial_;
-  /// The last that learn() has counted, since a strip's pages all ask the same.
-  std::pair<std::uint64_t, std::uint64_t> counted_;
+  std::vector<Retired> retired_;
+  /// The last that visits() has counted, since a strip's pages all ask the same.
+  std::tuple<std::uint32_t, std::uint64_t, std::uint64_t> counted_;
   std::uint32_t counted_visits_ = 0;
 };
 

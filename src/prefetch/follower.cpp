@@ -30,7 +30,7 @@ void Follower::fault(PageId page, Access access, bool may_write) {
   // The script learns only what the process has shown. The rest goes by what it is about to get.
   Access wanted = std::max(access, view.asked);
   if (wanted == Access::read && !view.owned && may_write && !pushes_.handles(page) &&
-      !replay_.only_reads(page) && updates_.begins(page))
+      !replay_.only_reads(page) && !pushes_.spares(page) && updates_.begins(page))
     wanted = Access::write;
   if (wanted > access && advice_.want(page, wanted)) pushes_.wanted(process_, page, wanted);
   if (had_.size() >= most_had) had_.clear();
@@ -73,7 +73,8 @@ void Follower::follow_streams(PageId page, Access access, const PageView& view) 
   // Reading ahead would map the copies that are on trial.
   const bool on_trial = access == Access::read && view.copy;
   Reach reach = Reach::anywhere;
-  if (view.owned && view.access != Access::none) reach = view.shared ? Reach::own : Reach::unshared;
+  if (view.owned && view.access != Access::none)
+    reach = view.just_shared ? Reach::own : view.shared ? Reach::read : Reach::unshared;
   const bool local = reach == Reach::unshared;
   const auto [stream, fresh, ahead] = streams_.fault(
       {page, access, view.asked >= access, reach != Reach::anywhere,
@@ -147,7 +148,8 @@ void Follower::guess_next() {
   const PageId page = stretch.take();
   bool stop = !advice_.context().layout.in_block(page) || (reach == Reach::anywhere && streams_.fenced(page));
   const PageView view = stop ? PageView{} : advice_.view(page);
-  stop = stop || (reach == Reach::unshared && view.shared);
+  stop = stop || (reach == Reach::unshared && view.shared) || (reach == Reach::read && view.just_shared) ||
+         (stretch.access == Access::write && pushes_.spares(page));
   // What this node does not own may be a gap in its array, such as a page that was never written.
   if (!stop && (reach == Reach::anywhere || view.owned) && !pushes_.handles(page) &&
       !replay_.reserves(page)) {

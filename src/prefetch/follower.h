@@ -49,6 +49,7 @@ class Follower {
   /// The pages that a stream may take. It goes by the page whose fault set it off.
   enum class Reach : std::uint8_t {
     unshared,  ///< This node's own, up to the first that others have copies of.
+    read,      ///< This node's own, up to the first that others have only just got, and may be reading.
     own,
     anywhere,
   };

@@ -95,7 +95,7 @@ void Replay::stop(bool at_meeting) {
     // If its plan ends, the script is unlikely to know better.
     const bool planned = pushes_.handles(line.page);
     if (planned) line.until_test = 0;
-    if (!at_meeting || !view.copy || planned) continue;
+    if (!at_meeting || !view.copy || planned || pushes_.watches(line.page)) continue;
     line.brief = returns_copy(line) && !view.came_again;
     if (line.brief) spent_.push_back(line.page);
   }
@@ -131,6 +131,7 @@ void Replay::spin() {
 
 // Only one writer's stores are pushed.
 bool Replay::pushed(PageId page, Access access) const {
+  if (access == Access::write && pushes_.spares(page)) return true;
   return pushes_.handles(page) && (access == Access::read || advice_.view(page).owned);
 }
 

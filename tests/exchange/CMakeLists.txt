@@ -1,5 +1,8 @@
 add_executable(test-wayward wayward.cpp)
 target_link_libraries(test-wayward PRIVATE fdsm fmt::fmt)
+add_executable(test-graph graph.cpp)
+target_link_libraries(test-graph PRIVATE fdsm fmt::fmt)
+fdsm_user_test(exchange.graphs test_graphs.py)
 fdsm_user_test(exchange.barriers test_wayward.py CLASS Barriers SANITIZED)
 fdsm_user_test(exchange.waits test_wayward.py CLASS Waits SANITIZED)
 fdsm_user_test(exchange.interrupted test_interrupted.py PROCESSORS 2)

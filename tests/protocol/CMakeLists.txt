@@ -27,6 +27,7 @@ math(EXPR few "${seeds} / 20")
 add_test(NAME protocol.wear COMMAND fdsm-sim --seeds 1..${few} --weather wear --hosts 10 --jobs 2)
 set_tests_properties(protocol.crowd protocol.wear PROPERTIES COST 100 PROCESSORS 2)
 
+add_subdirectory(graphs)
 add_subdirectory(transcripts)
 if(NOT FDSM_SANITIZE)
   add_subdirectory(mutants)

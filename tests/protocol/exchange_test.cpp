@@ -1,6 +1,5 @@
 // Ranks in a ring exchange strips, each with its round in it. Once that is learnt they neither fault nor
 // invalidate, and a reader's old copy is still gone before the next store lands.
-#include "../support/known_issue.h"
 #include "story.h"
 
 namespace fdsm::sim {
@@ -203,7 +202,6 @@ TEST_F(Exchanges, OneLateRankMakesNoLaterRoundLate) {
 }
 
 TEST_F(WideExchanges, AStripIsNeverSavedForItsReaderAndIsInvalidatedOnce) {
-  story.steady();
   start_wide();
   const std::uint64_t saves_before = total(&Counters::saves);
   const Counters& reader = story.host(nodes[1]).engine().counters();
@@ -238,11 +236,9 @@ bool wide_strip_stays_on_the_plan(std::uint64_t seed) {
   return last == first;
 }
 
-// With jitter, a request can cross an invalidation. Seeds are tried until one does.
+// With jitter, a request can cross an invalidation.
 TEST(UnsteadyExchanges, AStripStaysOnThePlan) {
-  bool stays = true;
-  for (std::uint64_t seed = 1; stays && seed <= 200; ++seed) stays = wide_strip_stays_on_the_plan(seed);
-  KNOWN_ISSUE("crossed-strip-leaves-plan", stays);
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) EXPECT_TRUE(wide_strip_stays_on_the_plan(seed)) << seed;
 }
 
 class SlowUnmapping : public WideExchanges, public testing::WithParamInterface<std::uint64_t> {};
@@ -257,7 +253,6 @@ TEST_P(SlowUnmapping, ACopyIsNotGivenUpBetweenItsStepAndItsInstall) {
 INSTANTIATE_TEST_SUITE_P(Looks, SlowUnmapping, testing::Range<std::uint64_t>(1, 6));
 
 TEST_F(Exchanges, RanksThatUnmapAfterTheyHaveComeToTheBarrierKeepTheirPlans) {
-  story.steady();
   start({});
   for (const NodeId node : nodes) story.host(node).memory().looks_at_unmapping = 1;
   expect_steady_from(learning);

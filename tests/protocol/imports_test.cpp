@@ -149,6 +149,30 @@ TEST_F(DirectStrips, ANodeThatAsksToImportAPageOfWhichItHasACopyStillHearsOfTheN
   EXPECT_EQ(story.load(reader()), 22);
 }
 
+// A request for an import that has long ended comes now, in the place of another message.
+TEST_F(DirectStrips, AnOvertakenRequestDoesNotHideALaterImportFromInvalidations) {
+  store_and_send(20);
+  const NodeId node = reader().machine().id();
+  bool forged = false;
+  story.fabric().tap = [&](NodeId, NodeId, const Batch& batch) {
+    for (Message& message : const_cast<Batch&>(batch).numbered) {  // NOLINT(*-const-cast)
+      const auto* const request = std::get_if<msg::Request>(&message);
+      if (request == nullptr || batch.from.node != node || request->subject.page != Story::word.page)
+        continue;
+      if (!std::exchange(forged, true))
+        message =
+            msg::Import{request->subject, 1, request->from.number, 1, 1, {}, reader().roster()->address};
+    }
+    return true;
+  };
+  story.begin(reader().call(call::Sync{}));
+  story.wait(20ms);
+  story.lose_nothing();
+  ASSERT_TRUE(forged);
+  ASSERT_TRUE(story.store(writer(), 21));
+  EXPECT_EQ(story.load(reader()), 21);
+}
+
 TEST_F(DirectStrips, AWriterHasItsPageBackOnceItsReadersHaveGone) {
   store_and_send(20);
   ranks[1]->kill();

@@ -32,14 +32,14 @@ class Learning : public testing::Test {
       ++versions[page];
       if (copies.erase(page) == 0) return;
       ++costs.invalidations;
-      learner.invalidated(page, writer, learner.beats().name());
+      learner.invalidated(page, {writer}, learner.beats().name());
     });
   }
   void read(std::uint64_t first, std::uint64_t count = 1) {
     for_each({PageId{first}, count}, [&](PageId page) {
       const auto [copy, missed] = copies.try_emplace(page, false);
       costs.misses += missed ? 1 : 0;
-      if (!std::exchange(copy->second, true)) learner.load(page, true);
+      if (!std::exchange(copy->second, true)) learner.load(page);
     });
   }
   void restart() {

@@ -179,6 +179,7 @@ struct Invalidate {
   std::vector<Reader> others;  ///< Readers that the receiver invalidates in turn, before it answers.
   std::uint64_t beat = 0;      ///< The owner's.
   bool popular = false;        ///< The page had many readers.
+  std::uint32_t writer = 0;    ///< One more than the rank that most likely stores to it, or zero.
   std::vector<Sequel> sequels{};
 };
 

@@ -65,6 +65,7 @@ struct Import {
   std::uint64_t beat = 0;
   Gate gate;
   LaneAddress reader;
+  std::uint32_t life = 0;  ///< For how many beats the reader keeps them, if they wait for no word.
 };
 
 /// With no address it refuses that Import, or says that its writer has gone.

@@ -54,7 +54,35 @@ std::string_view remedy(bool tiled, bool several_writers) {
          "(fdsm_tile_open), or ask ahead with fdsm_prefetch";
 }
 
+std::string_view why(Fallback reason) {
+  switch (reason) {
+    case Fallback::unforeseen:
+      return "it is loaded at times that follow no pattern";
+    case Fallback::late:
+      return "its writer is slow to come to a barrier or wait after it has stored";
+    case Fallback::overwritten:
+      return "it is rewritten before its reader has come to a barrier or wait; use two strips in turn, each "
+             "with a flag of its own";
+    case Fallback::refused:
+      return "it has no single writer that could send it";
+    case Fallback::disturbed:
+      return "something else on the reader's node uses it";
+    case Fallback::no_room:
+      return "the reader has too many strips, or too little --memory";
+  }
+  return "of a reason that this version does not know";
+}
+
 }  // namespace
+
+std::string advise_on_edges(std::span<const SlowEdge> edges, std::span<const Array> known) {
+  const SlowEdge& worst = *std::ranges::max_element(edges, {}, &SlowEdge::times);
+  return fmt::format(
+      "Rank {} keeps getting {} from {} the slow way{}, because {}", worst.reader,
+      describe_page(worst.page, known),
+      worst.writer != 0 ? fmt::format("rank {}", worst.writer - 1) : fmt::format("node {}", raw(worst.owner)),
+      edges.size() > 1 ? fmt::format(" (one of {} such ranks)", edges.size()) : "", why(worst.reason));
+}
 
 std::string describe_page(PageId page, std::span<const Array> known) {
   const std::uint64_t offset = raw(page) * page_size;

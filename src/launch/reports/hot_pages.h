@@ -13,4 +13,8 @@ namespace fdsm::launch {
 [[nodiscard]] std::string advise_on_pages(std::span<const FaultSample> samples,
                                           std::span<const arrays::Array> known);
 
+/// A sentence, for the worst of them.
+[[nodiscard]] std::string advise_on_edges(std::span<const SlowEdge> edges,
+                                          std::span<const arrays::Array> known);
+
 }  // namespace fdsm::launch

@@ -37,6 +37,7 @@ std::string describe_time_split(const Site& site, const job::NodeSet& nodes, con
     all.total += report.profile.total;
     std::ranges::transform(all.stalled, report.profile.stalled, all.stalled.begin(), std::plus{});
     std::ranges::copy(report.profile.samples, std::back_inserter(all.samples));
+    std::ranges::copy(report.profile.slow_edges, std::back_inserter(all.slow_edges));
   }
   if (all.total <= Duration{}) return {};
 
@@ -49,9 +50,13 @@ std::string describe_time_split(const Site& site, const job::NodeSet& nodes, con
   if (percent(calls) >= 1) text += fmt::format(", {:.0f}% other calls", percent(calls));
   if (reports.size() < nodes.count())
     text += fmt::format(" (without {} that did not answer)", counted(nodes.count() - reports.size(), "node"));
-  if (percent(faults) < least_fault_percent || faults < least_fault_time) return text;
-  const std::string advice = advise_on_pages(all.samples, list_arrays(site, up));
-  return advice.empty() ? text : fmt::format("{}. {}", text, advice);
+  const bool has_hot_pages = percent(faults) >= least_fault_percent && faults >= least_fault_time;
+  if (!has_hot_pages && all.slow_edges.empty()) return text;
+  const std::vector<arrays::Array> known = list_arrays(site, up);
+  const std::string advice = has_hot_pages ? advise_on_pages(all.samples, known) : "";
+  if (!advice.empty()) text += ". " + advice;
+  if (!all.slow_edges.empty()) text += ". " + advise_on_edges(all.slow_edges, known);
+  return text;
 }
 
 }  // namespace fdsm::launch

@@ -1,0 +1,6 @@
+add_executable(graphs_test drawn_job.cpp graphs_test.cpp ../story.cpp)
+target_include_directories(graphs_test PRIVATE ..)
+target_link_libraries(graphs_test PRIVATE fdsm_sim GTest::gtest_main)
+fdsm_unity(graphs_test)
+add_test(NAME protocol.graphs COMMAND graphs_test)
+set_tests_properties(protocol.graphs PROPERTIES LABELS simulated COST 30)
