@@ -87,6 +87,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [One rule for routes, and the late answers](routes.md) | current |
 | [Readers of many shards go by their keepers' lists](lists.md) | current |
 | [Control traffic that does not grow with the cluster](control-traffic.md) | current |
+| [One pulse renews all leases](pulses.md) | current |
 | [A restore skips the shards that nobody has written](skipped-restores.md) | current |
 | [Resetting shards that everyone uses](crowd-resets.md) | current |
 | [Shortening the wait after a failure](recovery-time.md) | current |

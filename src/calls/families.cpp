@@ -189,7 +189,7 @@ std::optional<Rewind> Families::last_restore() {
     if (tenancy == nullptr) continue;
     if (tenancy->view.rewind.number > last.number) last = tenancy->view.rewind;
     vouched = vouched || ((tenancy->writer || planted("reader-vouches-for-restores")) &&
-                          tenancy->state == Tenancy::State::active && tenancy->expiry > context_.now);
+                          tenancy->state == Tenancy::State::active && tenancy->expiry() > context_.now);
   }
   if (vouched) return last;
   // By turns, since that one may be out of reach too.

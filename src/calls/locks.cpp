@@ -61,7 +61,7 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
   const Tenancy* tenancy = tenancies_.obtain(shard_of(ticket), true);
   if (tenancy == nullptr) return;
   // Only an answer can end a ticket that has left, so tries at a shard that is out of reach would pile up.
-  if (!ticket.ever_sent && tenancy->expiry <= context_.now && !tenancies_.leased(shard_of(ticket))) return;
+  if (!ticket.ever_sent && tenancy->expiry() <= context_.now && !tenancies_.leased(shard_of(ticket))) return;
   ticket.ever_sent = true;
   if (!std::exchange(ticket.sent, true)) {
     links_.send(tenancy->view.steward,
@@ -79,7 +79,7 @@ void Locks::advance(std::uint64_t number, Ticket& ticket) {
       (ticket.name.space == LockSpace::program && users_.restore_comes_first(ticket.process)))
     return put_off(number, ticket);
   ticket.ask = Ask::reclaim;
-  ticket.good_until = tenancy->expiry;
+  ticket.good_until = tenancy->expiry();
   ticket.rewind = tenancy->view.rewind.number;
   const CallId call = *std::exchange(ticket.call, std::nullopt);
   const bool after_death = ticket.after_death && !planted("holders-death-not-told");
@@ -179,7 +179,7 @@ bool Locks::in_tables(ProcessId process) const {
     if (ticket.process != process || ticket.name.space != LockSpace::program) return false;
     // One that has not begun a section must not hold everyone up for a shard that is out of reach.
     const Tenancy* tenancy = tenancies_.find(shard_of(ticket));
-    const bool reachable = tenancy != nullptr && tenancy->expiry > context_.now;
+    const bool reachable = tenancy != nullptr && tenancy->expiry() > context_.now;
     if (ticket.waits() || ticket.ask == Ask::cancel)
       return reachable && !(ticket.ask == Ask::park && ticket.parked);
     return true;
@@ -188,7 +188,7 @@ bool Locks::in_tables(ProcessId process) const {
 
 Time Locks::good_until(Ticket& ticket) {
   if (ticket.confirmed)
-    ticket.good_until = std::max(ticket.good_until, tenancies_.find(shard_of(ticket))->expiry);
+    ticket.good_until = std::max(ticket.good_until, tenancies_.find(shard_of(ticket))->expiry());
   return ticket.good_until;
 }
 

@@ -33,7 +33,7 @@ class Exposure {
       const PageTable::Shard* shard = table_.find(ShardId{index});
       if (shard == nullptr || shard->debts == 0) continue;
       const Tenancy& tenancy = *tenancies_.find(ShardId{index});
-      if (tenancy.view.rewind.number >= restore) until = std::min(until, tenancy.expiry);
+      if (tenancy.view.rewind.number >= restore) until = std::min(until, tenancy.expiry());
     }
     return until;
   }
@@ -48,7 +48,7 @@ class Exposure {
     for (const auto& [shard, processes] : shards_) {
       for (const ProcessId process : processes) {
         Time& until = earliest.emplace(process, never).first->second;
-        until = std::min(until, tenancies_.find(shard)->expiry);
+        until = std::min(until, tenancies_.find(shard)->expiry());
       }
     }
     for (const auto& [process, until] : earliest) limits.push_back({process, until});

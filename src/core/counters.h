@@ -91,6 +91,9 @@ namespace fdsm {
   X(registration_messages, "Registrations, subscriptions and their answers sent")                  \
   X(batches_sent, "Batches to other nodes")                                                        \
   X(heartbeats_sent, "Those of them that carried no message")                                      \
+  X(leases_shared, "Times that a tenancy came under the lease that most of them share")            \
+  X(kept_shards_looked_at, "Times that the node looked whether a kept shard needs a reset")        \
+  X(tenancies_looked_at, "Times that it looked at a single tenancy's lease")                       \
   X(leases_prolonged, "Leases that a pulse prolonged, with no heartbeat")                          \
   X(links_roused, "Quiet links whose heartbeats went again, because one end missed a pulse")       \
   X(heartbeats_enclosed, "Heartbeats that went inside a batch to another node")                    \

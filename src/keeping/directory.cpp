@@ -120,6 +120,10 @@ std::vector<Replacement> Directory::spreadings(ShardId shard) const {
   });
 }
 
+bool Directory::at_home(ShardId shard) const {
+  return spreadings(shard).empty() && moves_home(shard, view(shard).writer, false).empty();
+}
+
 const std::vector<NodeId>& Directory::home(ShardId shard, NodeId writer) const {
   const auto [entry, fresh] = homes_.try_emplace(shard);
   if (fresh || entry->second.writer != writer)

@@ -54,6 +54,8 @@ class Directory {
   [[nodiscard]] std::vector<NodeId> candidates(ShardId shard, std::size_t seat) const;
   /// Changes that would put its keepers further apart, best first. None moves the steward, which makes them.
   [[nodiscard]] std::vector<Replacement> spreadings(ShardId shard) const;
+  /// No seat would be better elsewhere.
+  [[nodiscard]] bool at_home(ShardId shard) const;
   [[nodiscard]] bool same_group(NodeId a, NodeId b) const {
     return groups_.group_of(a) == groups_.group_of(b);
   }

@@ -17,6 +17,7 @@ KeptShard& checked(KeptShard& kept) {
   INVARIANT(kept.admitted <= kept.joined && kept.joined <= kept.shelf.recorded().generation,
             "a keeper was admitted to a generation whose record it lacks");
   INVARIANT(kept.seated_by <= kept.sealed, "a keeper took a seat without sealing");
+  if (!planted("calm-shard-ignores-messages")) kept.calm_until = Time{};
   return kept;
 }
 

@@ -75,6 +75,9 @@ struct KeptShard {
   Time repair_due = never;  ///< If a copy is still damaged by then, it has lost them.
   bool steward_unreachable = false;
   Rewind wanted;
+  /// Until then the steward's ticks pass over it, unless some link is in trouble. Any use of the shard ends
+  /// that.
+  Time calm_until{};
 };
 
 class Keeper {

@@ -71,6 +71,7 @@ void Keeper::tend_damage() {
     const std::set<PageVersion>& damaged = kept.shelf.damaged();
     if (context_.now >= kept.repair_due) {
       kept.repair_due = never;
+      kept.calm_until = Time{};
       if (!damaged.empty()) kept.reset_demanded = kept.lost_bytes = true;
     }
     if (kept.repair_due != never || (kept.lost_bytes && counts(id))) context_.repairs_copies = true;

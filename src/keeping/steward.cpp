@@ -161,6 +161,9 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
     consider_seating(shard, kept, watch);
   if (need == Need::none && able == keeper_count) consider_spreading(shard, kept, watch);
   if (need == Need::none) consider_homing(shard, kept, watch);
+  // It comes round before the keepers' heartbeats would stop.
+  if (need == Need::none && able == keeper_count && at_rest(shard, watch))
+    kept.calm_until = now + context_.timing.interest - 2 * context_.timing.tick;
 
   if (need == Need::suspected && links_.silent(view.steward) && !links_.superseded(view.steward))
     kept.steward_unreachable = true;
@@ -215,6 +218,16 @@ void Steward::consider_seating(ShardId shard, const KeptShard& kept, Watch& watc
   watch.seated_for = context_.era.lender;
   start(shard, kept, watch, change);
   watch.seating = true;
+}
+
+bool Steward::at_rest(ShardId shard, const Watch& watch) const {
+  const View& view = directory_.view(shard);
+  const auto leaves = [&](const Seat& seat) {
+    return context_.host(seat.node).retired || context_.host(seat.node).lost;
+  };
+  return context_.now - watch.view_since > 2 * context_.timing.lease && context_.now >= watch.seating_until &&
+         watch.due_since == never && keeper_.serving(shard) && (!watch.reset || made_whole(shard, watch)) &&
+         directory_.at_home(shard) && std::ranges::none_of(view.seats, leaves);
 }
 
 bool Steward::made_whole(ShardId shard, const Watch& watch) const {
@@ -425,16 +438,19 @@ void Steward::advance() {
     drive(shard, watch);
     // A reset that has just opened has yet to tell this node's own keeper.
     if (!was_running) consider(shard, *kept, watch);
+    ++context_.counters.kept_shards_looked_at;
   }
   announcer_.advance();
 }
 
 void Steward::tick() {
   const auto& shards = keeper_.shards();
+  const bool troubled = links_.troubled() && !planted("calm-shard-ignores-links");
   auto next = shards.upper_bound(last_looked_at_);
   for (std::size_t count = 0; count < std::min(shards.size(), shards_a_tick); ++count, ++next) {
     if (next == shards.end()) next = shards.begin();
-    notice(last_looked_at_ = next->first);
+    last_looked_at_ = next->first;
+    if (troubled || context_.now >= next->second.calm_until) notice(next->first);
   }
   // Mending may be waiting for a keeper that is away, so the others get their turn.
   if (mending_.size() == concurrent_mendings)

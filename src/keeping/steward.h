@@ -63,6 +63,8 @@ class Steward {
   void consider_seating(ShardId shard, const KeptShard& kept, Watch& watch);
   void consider_spreading(ShardId shard, const KeptShard& kept, Watch& watch);
   void consider_homing(ShardId shard, const KeptShard& kept, Watch& watch);
+  /// Only a message or a link's trouble can give this keeper something to do about it.
+  [[nodiscard]] bool at_rest(ShardId shard, const Watch& watch) const;
   /// This node has opened the shard, and all five keepers have caught up.
   [[nodiscard]] bool made_whole(ShardId shard, const Watch& watch) const;
   /// The best of them whose host is known to work.

@@ -63,6 +63,7 @@ void Subscribers::take(Peer from, const msg::Subscribe& request) {
   Subscriber& subscriber = subscribers_[from];
   if (request.number < subscriber.number + (subscriber.state == Subscriber::State::ended ? 1 : 0)) return;
   subscriber.number = request.number;
+  calm_until_ = Time{};
   stirred_ = true;
   if (request.ends) return void(subscriber.state = Subscriber::State::ended);
 
@@ -120,6 +121,7 @@ bool Subscribers::advance() {
     const bool asks = std::exchange(subscriber.asks, false);
     const bool behind = subscriber.confirmed < last_recall_;
     const bool owes = behind || !subscriber.held.empty();
+    if (owes && subscriber.state == Subscriber::State::live) calm_until_ = Time{};
     // Recalls that begin while one list is on its way share the next.
     const bool due = (behind && subscriber.urged <= subscriber.confirmed) ||
                      (owes && context_.now - subscriber.urged_at >= pause);
@@ -130,6 +132,8 @@ bool Subscribers::advance() {
 }
 
 void Subscribers::tick() {
+  if (context_.now < calm_until_ && !links_.troubled()) return;
+  calm_until_ = context_.now + context_.timing.lease;
   stirred_ = true;
   count_ = 0;
   for (auto entry = subscribers_.begin(); entry != subscribers_.end();) {

@@ -78,6 +78,7 @@ class Subscribers {
   std::size_t restarts_ = 0;
   std::size_t count_ = 0;
   bool stirred_ = false;
+  Time calm_until_{};  ///< No subscriber owes an answer, and none has come or gone.
 };
 
 }  // namespace fdsm

@@ -44,6 +44,7 @@ std::vector<msg::Listed> Subscriptions::take(Peer from, const msg::Listing& list
     subscription.list.clear();
   }
   subscription.urged = subscription.urged || listing.urgent;
+  if (subscription.urged) calm_until_ = Time{};
   stirred_.insert(from.node);
   const bool follows = listing.since <= subscription.edition &&
                        (planted("older-list-taken") || subscription.edition <= listing.edition);
@@ -89,6 +90,8 @@ void Subscriptions::advance() {
 }
 
 void Subscriptions::tick() {
+  if (context_.now < calm_until_) return;
+  calm_until_ = context_.now + context_.lease_over(3);
   for (Subscription& subscription : subscriptions_.all()) {
     if (!subscription.open) continue;
     if ((planted("subscription-ends-under-lease") && context_.random() % 8 == 0) ||
@@ -100,6 +103,7 @@ void Subscriptions::tick() {
     }
     links_.keep_leased(subscription.keeper.node);
     if (subscription.urged) send(subscription);
+    if (subscription.urged) calm_until_ = Time{};
   }
 }
 

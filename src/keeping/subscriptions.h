@@ -57,6 +57,7 @@ class Subscriptions {
   Links& links_;
   PerNode<Subscription> subscriptions_;
   boost::container::flat_set<NodeId> stirred_;
+  Time calm_until_{};
 };
 
 }  // namespace fdsm

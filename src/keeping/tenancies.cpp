@@ -62,6 +62,7 @@ void Tenancies::begin(ShardId shard, bool writer) {
   tenancy->number = ++last_number_;
   tenancy->began = tenancy->used_at = context_.now;
   shards_.insert(shard);
+  stir(shard, *tenancy);
   if (writer) return;
   tenancy->listed = roams();
   ++readers_;
@@ -72,15 +73,17 @@ bool Tenancies::roams() const {
   return readers_ >= context_.settings.registered_reads || context_.now < roams_until_;
 }
 
+Time Tenancies::rest_due(ShardId shard, const Tenancy& tenancy) const {
+  const Settings& settings = context_.settings;
+  if (tenancy.wants_to_write || context_.hosts.size() <= settings.direct_peers || !roams()) return never;
+  return tenancy.used_at + std::chrono::ceil<Duration>(settings.lease * settings.leases_before_rest *
+                                                       (1 << wakings_[raw(shard)]));
+}
+
 void Tenancies::consider_resting(ShardId shard, Tenancy& tenancy) {
   const Settings& settings = context_.settings;
-  if (tenancy.wants_to_write || tenancy.awaited || context_.hosts.size() <= settings.direct_peers ||
-      !roams() ||
-      context_.now - tenancy.used_at <
-          settings.lease * settings.leases_before_rest * (1 << wakings_[raw(shard)]) ||
-      hidden_pages_ >= pages_hidden_a_tick) {
+  if (tenancy.awaited || context_.now < rest_due(shard, tenancy) || hidden_pages_ >= pages_hidden_a_tick)
     return;
-  }
   if (!planted("rests-while-waiting") && std::ranges::any_of(occupants_, [&](const Occupant* occupant) {
         return occupant->expects_news(shard);
       }))
@@ -89,7 +92,7 @@ void Tenancies::consider_resting(ShardId shard, Tenancy& tenancy) {
   if (!tenancy.listed) return vacate(shard);
   ++context_.counters.rests;
   tenancy.resting = tenancy.lapsed = true;
-  tenancy.expiry = Time{};
+  tenancy.own_expiry = Time{};
   calm_until_[raw(shard)] = context_.now + idle_leases * settings.lease;
   const std::uint64_t resident = context_.counters.resident_pages;
   for (Occupant* occupant : occupants_) occupant->withdraw(shard);
@@ -102,13 +105,22 @@ void Tenancies::wake(ShardId shard, Tenancy& tenancy) {
   ++context_.counters.wakings;
   if (wakings_[raw(shard)] < most_wakings) ++wakings_[raw(shard)];
   tenancy.used_at = context_.now;
-  calm_until_[raw(shard)] = Time{};
+  stir(shard, tenancy);
   ask(shard, tenancy, true);
 }
 
 void Tenancies::await(ShardId shard, Tenancy& tenancy) {
   tenancy.awaited = true;
-  calm_until_[raw(shard)] = Time{};
+  stir(shard, tenancy);
+}
+
+void Tenancies::stir(ShardId shard, Tenancy& tenancy) {
+  if (std::exchange(calm_until_[raw(shard)], Time{}) >= restless_until_ || tenancy.began == context_.now)
+    restless_until_ = Time{};
+  if (tenancy.common_expiry == nullptr) return;
+  tenancy.own_expiry = tenancy.expiry();
+  tenancy.common_expiry = nullptr;
+  common_lease_.leave(tenancy.view.seats, !tenancy.registers());
 }
 
 const Tenancy* Tenancies::obtain(ShardId shard, bool writer) {
@@ -132,6 +144,8 @@ const Tenancy* Tenancies::apply_for(ShardId shard, bool writer) {
   tenancy->used_at = context_.now;
   if (tenancy->state == State::vacating || tenancy->state == State::released) return nullptr;
   if (writer && (!tenancy->wants_to_write || tenancy->wanted_attempt < context_.attempt)) {
+    if (tenancy->common_expiry != nullptr) stir(shard, *tenancy);
+    writers_ += tenancy->wants_to_write ? 0 : 1;
     tenancy->wants_to_write = changed = true;
     tenancy->wanted_attempt = context_.attempt;
     tenancy->seeks_seat = seat_seeker_.seeks(shard);
@@ -149,7 +163,7 @@ bool Tenancies::leased(ShardId shard) {
   if (tenancy == nullptr || tenancy->state != State::active) return false;
   wake(shard, *tenancy);
   // Programs were told that they may run until the deadline, so a shorter lease is of no use yet.
-  const bool lasts = tenancy->expiry > context_.now && tenancy->expiry >= deadline_;
+  const bool lasts = tenancy->expiry() > context_.now && tenancy->expiry() >= deadline_;
   if (!lasts) await(shard, *tenancy);
   return lasts;
 }
@@ -190,6 +204,12 @@ bool Tenancies::supported(const Tenancy& tenancy, std::size_t seat) const {
          (planted("closed-session-renewed") || support.session == promise.session);
 }
 
+bool Tenancies::satisfied(const Tenancy& tenancy, std::size_t seat) const {
+  const Tenancy::Support& support = tenancy.support[seat];
+  return supported(tenancy, seat) && support.writer == tenancy.wants_to_write &&
+         support.attempt == tenancy.wanted_attempt;
+}
+
 bool Tenancies::newly_dropped(const Tenancy& tenancy) const {
   return std::ranges::any_of(tenancy.view.seats, [&](const Seat& seat) {
     return links_.promise(seat.node).dropped_at > tenancy.asked_at;
@@ -206,12 +226,10 @@ void Tenancies::ask(ShardId shard, Tenancy& tenancy, bool everyone) {
   if (tenancy.listed && everyone) unchecked_.insert(shard);
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     const NodeId keeper = tenancy.view.seats[seat].node;
-    const Tenancy::Support& support = tenancy.support[seat];
     links_.keep_leased(keeper);
     const bool silent = links_.silent(links_.peer(keeper));
-    const bool done = supported(tenancy, seat) && support.writer == tenancy.wants_to_write &&
-                      support.attempt == tenancy.wanted_attempt;
-    if (!done && (everyone || !silent) && !links_.stands_aside()) ask_keeper(shard, tenancy, keeper);
+    if (!satisfied(tenancy, seat) && (everyone || !silent) && !links_.stands_aside())
+      ask_keeper(shard, tenancy, keeper);
   }
   finder_.seek(shard);
 }
@@ -237,6 +255,7 @@ void Tenancies::on(Peer from, const msg::Registered& registered) {
   const auto seat = seat_of(tenancy->view.seats, from.node);
   if (!seat || tenancy->state == State::released) return;
   if (!registered.accepted) return vacate(registered.shard);
+  if (tenancy->common_expiry != nullptr) stir(registered.shard, *tenancy);
   tenancy->support[*seat] = {from.incarnation, registered.session, registered.writer, registered.attempt};
   review(registered.shard, *tenancy);
 }
@@ -286,9 +305,9 @@ void Tenancies::review(ShardId shard, Tenancy& tenancy) {
     rights[seat] = tenancy.support[seat].writer ? std::int64_t{1} + tenancy.support[seat].attempt : 0;
   }
   if (third_highest(until) == Time{}) return;
-  tenancy.expiry = std::max(tenancy.expiry, third_highest(until));
+  tenancy.own_expiry = std::max(tenancy.own_expiry, third_highest(until));
   if (planted("steward-without-lease") && tenancy.view.steward == context_.self)
-    tenancy.expiry = context_.now + context_.settings.lease;
+    tenancy.own_expiry = context_.now + context_.settings.lease;
   if (!tenancy.bound()) {
     // A steward's pages need a reset when it goes, so it must never count as a mere reader.
     if (tenancy.view.steward == context_.self && third_highest(rights) == 0) return;
@@ -348,7 +367,7 @@ void Tenancies::vacate(ShardId shard) {
   if (tenancy == nullptr || tenancy->state == State::vacating) return;
   if (tenancy->state == State::released) return tell_released(shard, *tenancy);
   tenancy->state = State::vacating;
-  calm_until_[raw(shard)] = Time{};
+  stir(shard, *tenancy);
   vacating_.insert(shard);
   recall_line_.begin(shard, holdings(shard).pages);
   for (Occupant* occupant : occupants_) occupant->withdraw(shard);
@@ -367,7 +386,7 @@ bool Tenancies::advance() {
     // Until its keepers have answered, any long pause ends the attempt.
     for (const ShardId shard : shards_) {
       if (find(shard)->resting) continue;
-      calm_until_[raw(shard)] = Time{};
+      stir(shard, *tenancies_[raw(shard)]);
       for (const Seat& seat : find(shard)->view.seats) links_.ping(seat.node);
     }
   }
@@ -437,8 +456,9 @@ void Tenancies::tell_released(ShardId shard, Tenancy& tenancy) {
 void Tenancies::end(ShardId shard) {
   ending_after_ = last_restore(shard);
   if (find(shard)->listed) subscriptions_.release(shard, find(shard)->view.seats);
+  stir(shard, *tenancies_[raw(shard)]);
+  writers_ -= find(shard)->wants_to_write ? 1 : 0;
   tenancies_[raw(shard)].reset();
-  calm_until_[raw(shard)] = Time{};
   shards_.erase(shard);
   vacating_.erase(shard);
   recall_line_.end(shard);
@@ -460,6 +480,8 @@ Occupant::Holdings Tenancies::holdings(ShardId shard) const {
 
 void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   const Time now = context_.now;
+  ++context_.counters.tenancies_looked_at;
+  if (tenancy.common_expiry != nullptr) stir(shard, tenancy);
   if (tenancy.resting) {
     calm_until_[raw(shard)] = now + idle_leases * context_.settings.lease;
     if (!holdings(shard).anything) vacate(shard);
@@ -479,7 +501,7 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   // A review wakes those who wait, and they say so again only later in the turn.
   const bool awaited = tenancy.awaited;
   review(shard, tenancy);
-  const bool hurry = awaited || tenancy.expiry < now + context_.lease_over(3);
+  const bool hurry = awaited || tenancy.expiry() < now + context_.lease_over(3);
   // An overloaded node repeats itself less often, but a keeper that has ended its leases is news.
   const Duration grace =
       !planted("strain-delays-news") && newly_dropped(tenancy) ? Duration{} : context_.grace;
@@ -488,13 +510,13 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   if (tenancy.active_since == Time{}) return;
 
   // Its keepers may never have heard that this node has ranks, and would pass it over without a thought.
-  if (attempt_ != 0 && tenancy.expiry < std::min(now, ranks_since_ + context_.timing.lease) &&
+  if (attempt_ != 0 && tenancy.expiry() < std::min(now, ranks_since_ + context_.timing.lease) &&
       !planted("unheard-rank-runs-on") && holdings(shard).visible)
     context_.learn({.ended = attempt_});
 
   // A short lapse only stops programs. After that the shard's pages are hidden, so that they can go on.
   // To hide gigabytes in one turn would keep the node from hearing that its leases have been renewed.
-  const bool lapsed = tenancy.expiry + context_.lease_over(6) + context_.grace < now &&
+  const bool lapsed = tenancy.expiry() + context_.lease_over(6) + context_.grace < now &&
                       (tenancy.lapsed || lapsed_pages_ < context_.settings.pages_in_recalls);
   if (lapsed && !tenancy.lapsed) {
     ++context_.counters.lapses;
@@ -510,26 +532,72 @@ void Tenancies::watch(ShardId shard, Tenancy& tenancy) {
   if (tenancy.state != State::active) return;
 
   if (!tenancy.awaited) {
-    calm_until_[raw(shard)] = std::min(tenancy.expiry - context_.lease_over(2), now + context_.lease_over(3));
+    calm_until_[raw(shard)] =
+        std::min(tenancy.expiry() - context_.lease_over(2), now + context_.lease_over(3));
   }
   const bool idle = !tenancy.wants_to_write && now - tenancy.used_at > idle_leases * context_.settings.lease;
   idle && !holdings(shard).anything ? vacate(shard) : consider_resting(shard, tenancy);
+  if (shards_.size() > context_.settings.registered_reads) share_lease(shard, tenancy);
+}
+
+void Tenancies::share_lease(ShardId shard, Tenancy& tenancy) {
+  if (tenancy.state != State::active || tenancy.awaited || tenancy.lapsed || tenancy.given_up) return;
+  const Seats& seats = tenancy.view.seats;
+  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
+    const bool sound = tenancy.registers()
+                           ? satisfied(tenancy, seat)
+                           : subscriptions_.covers(seats[seat].node, shard, tenancy.view, tenancy.number);
+    if (!sound && !planted("common-lease-without-support")) return;
+  }
+  if (!common_lease_.join(seats, !tenancy.registers(), tenancy.own_expiry)) return;
+  ++context_.counters.leases_shared;
+  tenancy.common_expiry = &common_lease_.expiry();
+  // Only its want of use remains to be looked at.
+  const Time now = context_.now;
+  const Duration lease = context_.settings.lease;
+  const Time idle_at =
+      tenancy.wants_to_write ? never : std::max(tenancy.used_at + idle_leases * lease, now + 4 * lease);
+  calm_until_[raw(shard)] = std::max(std::min(idle_at, rest_due(shard, tenancy)), calm_until_[raw(shard)]);
+}
+
+void Tenancies::tend_common_lease() {
+  if (const NodeBits failing = common_lease_.failing_keepers(); !failing.words.empty()) {
+    for (const ShardId shard : shards_) {
+      Tenancy& tenancy = *tenancies_[raw(shard)];
+      if (tenancy.common_expiry != nullptr &&
+          std::ranges::any_of(tenancy.view.seats, [&](const Seat& seat) { return failing.has(seat.node); }))
+        stir(shard, tenancy);
+    }
+  }
+  common_lease_.extend();
+}
+
+const std::vector<ShardId>& Tenancies::restless() {
+  if (context_.now < restless_until_) return restless_;
+  restless_until_ = context_.now + context_.settings.lease;
+  restless_.clear();
+  std::ranges::copy_if(shards_, std::back_inserter(restless_),
+                       [&](ShardId shard) { return calm_until_[raw(shard)] < restless_until_; });
+  return restless_;
 }
 
 void Tenancies::tick() {
   hidden_pages_ = lapsed_pages_ = 0;
   if (context_.now >= next_count_) {
     next_count_ = context_.now + context_.timing.heartbeat;
-    readers_ = static_cast<std::size_t>(
-        std::ranges::count_if(shards_, [&](ShardId shard) { return !find(shard)->wants_to_write; }));
+    readers_ = shards_.size() - writers_;
     if (readers_ >= context_.settings.registered_reads)
       roams_until_ = context_.now + idle_leases * context_.settings.lease;
   }
-  for (const ShardId shard : std::vector(shards_.begin(), shards_.end())) {
-    // Its leases are about to run out, and nobody need wait for that.
-    if (const Tenancy* tenancy = find(shard);
-        links_.stands_aside() && tenancy != nullptr && tenancy->state == State::active)
-      vacate(shard);
+  // Its leases are about to run out, and nobody need wait for that.
+  if (links_.stands_aside()) {
+    for (const ShardId shard : std::vector(shards_.begin(), shards_.end())) {
+      if (const Tenancy* tenancy = find(shard); tenancy != nullptr && tenancy->state == State::active)
+        vacate(shard);
+    }
+  }
+  tend_common_lease();
+  for (const ShardId shard : std::vector(restless())) {
     if (context_.now < calm_until_[raw(shard)]) continue;
     if (Tenancy* tenancy = tenancies_[raw(shard)].get()) watch(shard, *tenancy);
   }
@@ -561,7 +629,7 @@ Time Tenancies::hold_off_restores() {
     const Tenancy& tenancy = *find(shard);
     if (tenancy.state == State::active && tenancy.writer && tenancy.attempt == context_.attempt &&
         !tenancy.given_up)
-      until = std::max(until, tenancy.expiry);
+      until = std::max(until, tenancy.expiry());
     if (until >= context_.now + context_.lease_over(3)) return until;
   }
   obtain(ShardId{0}, true);
@@ -570,9 +638,10 @@ Time Tenancies::hold_off_restores() {
 
 void Tenancies::extend_deadline() {
   Time deadline = context_.now + context_.lease_over(3);
-  for (const ShardId shard : shards_) {
-    if (context_.now < calm_until_[raw(shard)]) continue;
-    const Time expiry = find(shard)->expiry;
+  if (!common_lease_.empty()) deadline = std::min(deadline, common_lease_.expiry());
+  for (const ShardId shard : restless()) {
+    if (context_.now < calm_until_[raw(shard)] || find(shard) == nullptr) continue;
+    const Time expiry = find(shard)->expiry();
     if (expiry < deadline && holdings(shard).visible) deadline = expiry;
   }
   if (deadline <= deadline_) return;
@@ -587,7 +656,7 @@ std::string Tenancies::describe() const {
     if (tenancy.state == State::active && !tenancy.awaited && !tenancy.lapsed) continue;
     text += fmt::format("tenancy of shard {}: state {}, generation {:x}, writer {}/{}, lease left {} ms\n",
                         raw(shard), raw(tenancy.state), raw(tenancy.view.generation), tenancy.writer,
-                        tenancy.wants_to_write, (tenancy.expiry - context_.now).count() / 1'000'000);
+                        tenancy.wants_to_write, (tenancy.expiry() - context_.now).count() / 1'000'000);
   }
   return text;
 }

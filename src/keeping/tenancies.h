@@ -5,6 +5,7 @@
 #include <boost/container/flat_set.hpp>
 #include <map>
 
+#include "keeping/common_lease.h"
 #include "keeping/finder.h"
 #include "keeping/recall_line.h"
 #include "keeping/seating.h"
@@ -39,7 +40,8 @@ struct Tenancy {
   bool writer = false;  ///< Three keepers know it as one, with ranks of `attempt`.
   std::uint32_t attempt = 0;
   std::array<Support, keeper_count> support{};
-  Time expiry{};
+  Time own_expiry{};
+  const Time* common_expiry = nullptr;  ///< While it is under the CommonLease.
   Time began{};
   Time active_since{};
   Time asked_at{};
@@ -52,6 +54,9 @@ struct Tenancy {
   bool awaited = false;
   bool restoring = false;  ///< It has been recalled for a restore.
 
+  [[nodiscard]] Time expiry() const {
+    return common_expiry != nullptr ? std::max(own_expiry, *common_expiry) : own_expiry;
+  }
   [[nodiscard]] bool bound() const { return state != State::registering; }
   [[nodiscard]] bool registers() const { return !listed || wants_to_write; }
 };
@@ -124,6 +129,7 @@ class Tenancies {
   const Tenancy* apply_for(ShardId shard, bool writer);
   /// This node seems to read all over the block.
   [[nodiscard]] bool roams() const;
+  [[nodiscard]] Time rest_due(ShardId shard, const Tenancy& tenancy) const;
   void consider_resting(ShardId shard, Tenancy& tenancy);
   void wake(ShardId shard, Tenancy& tenancy);
   void ask_keeper(ShardId shard, const Tenancy& tenancy, NodeId keeper);
@@ -133,6 +139,14 @@ class Tenancies {
   [[nodiscard]] bool supported(const Tenancy& tenancy, std::size_t seat) const;
   /// Since it last asked, a keeper has said that it has closed this node's session.
   [[nodiscard]] bool newly_dropped(const Tenancy& tenancy) const;
+  /// That keeper has granted all that the tenancy asks for.
+  [[nodiscard]] bool satisfied(const Tenancy& tenancy, std::size_t seat) const;
+  /// Something about it has changed, so the next tick looks at it.
+  void stir(ShardId shard, Tenancy& tenancy);
+  void share_lease(ShardId shard, Tenancy& tenancy);
+  void tend_common_lease();
+  /// All those that are not calm, and perhaps others.
+  [[nodiscard]] const std::vector<ShardId>& restless();
   void review(ShardId shard, Tenancy& tenancy);
   void watch(ShardId shard, Tenancy& tenancy);
   /// A recall is waiting for saves that cannot reach three keepers.
@@ -152,10 +166,13 @@ class Tenancies {
   SeatSeeker seat_seeker_{context_, directory_};
   Subscriptions subscriptions_{context_, links_};
   RecallLine recall_line_{context_};
+  CommonLease common_lease_{context_, links_, subscriptions_};
   std::vector<Occupant*> occupants_;
   std::vector<std::unique_ptr<Tenancy>> tenancies_;
   /// By shard. A node may have thousands of tenancies, so ticks pass over those with a long lease until then.
   std::vector<Time> calm_until_;
+  std::vector<ShardId> restless_;
+  Time restless_until_{};              ///< No other shard's calm ends before then.
   std::vector<std::uint8_t> wakings_;  ///< By shard. Each doubles the time before its next rest.
   Rewind ending_after_;                ///< Of the tenancy that is being forfeited.
   boost::container::flat_set<ShardId> shards_;
@@ -165,6 +182,7 @@ class Tenancies {
   boost::container::flat_set<ShardId> unwitnessed_;  ///< Some keeper's promise did not count yet.
   Time clock_ran_until_{};                           ///< When those were last reviewed.
   std::uint64_t last_number_ = 0;
+  std::size_t writers_ = 0;
   std::size_t readers_ = 0;  ///< About how many tenancies only read.
   Time next_count_{};
   Time roams_until_{};

@@ -35,6 +35,7 @@ bool Links::meet(Peer peer, Link& link) {
     link.unconfirmed = {};
     routes_.restart(peer.node);
     peer_restarted_ = true;
+    note_trouble();
   }
   link.incarnation = peer.incarnation;
   link.attempt = 0;
@@ -112,6 +113,7 @@ void Links::post_bulk(NodeId to, Message message) {
 }
 
 void Links::follow_hosts() {
+  note_trouble();
   rounds_.follow_hosts();
   routes_.gateways().follow_hosts();
   self_.host_list = digest_of(context_.hosts);
@@ -211,6 +213,7 @@ bool Links::awaits_witness(const Batch& batch, const Link& link) {
 }
 
 void Links::take_heartbeat(const Batch& batch, Link& link) {
+  if (batch.outlived > link.outlived) note_trouble();
   link.outlived = std::max(link.outlived, batch.outlived);
   link.attempt = std::max(link.attempt, batch.attempt);
   any_outlived_ = any_outlived_ || link.outlived != Incarnation{};

@@ -85,6 +85,9 @@ class Links {
   /// Recent numbered messages for nodes that have not answered by any route for a lease.
   [[nodiscard]] std::vector<std::pair<Peer, const Message*>> stranded() const;
 
+  /// False while no keeper or tenant is missed, and none has lately restarted, been suspected or lost its
+  /// leases.
+  [[nodiscard]] bool troubled() const;
   /// The node answered lately, by some route.
   [[nodiscard]] bool responsive(NodeId node) const;
   /// The incarnation is over, or has left heartbeats unanswered.
@@ -248,6 +251,11 @@ class Links {
     return std::max(link.lease.heard_at(), link.pulsed_at);
   }
 
+  /// Until leases from before now have been waited out.
+  void note_trouble() {
+    troubled_until_ = std::max(troubled_until_, context_.now + 2 * context_.timing.lease);
+  }
+
   // links.cpp
   static void note_save(Link& link, const Message& message);
   /// The batch comes from a peer that was too long quiet to show a standstill here, and there may have been
@@ -332,6 +340,7 @@ class Links {
   bool in_pulse_ = false;
   News news_;
   Time urged_until_{};
+  Time troubled_until_{};
   PerNode<Link> links_;
   Link& self_ = link(context_.self.node);
   std::vector<Link*> scheduled_;

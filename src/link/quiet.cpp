@@ -125,13 +125,16 @@ void Links::rouse(std::vector<Link*>& links) {
   }
 }
 
-// Both ends of a link put it in the same place, so that one exchange serves both.
+// Both ends of a link put it in the same place, so that one exchange serves both. A courier would need
+// heartbeats.
 void Links::keep_witnesses() {
   if (planted("quiet-node-has-no-witness")) return;
-  std::vector<std::pair<std::pair<bool, std::uint64_t>, Link*>> candidates;
+  std::vector<std::pair<std::tuple<bool, bool, std::uint64_t>, Link*>> candidates;
   for (Link& link : links_.all()) {
     if (link.quiet && link.leased_until > context_.now && !context_.same_machine(link.node))
-      candidates.push_back({{!link.tenant, scramble(raw(link.node) ^ raw(context_.self.node))}, &link});
+      candidates.push_back(
+          {{!rounds_.adjacent(link.node), !link.tenant, scramble(raw(link.node) ^ raw(context_.self.node))},
+           &link});
   }
   for (std::size_t count = 0; count < witnesses_kept && !candidates.empty(); ++count) {
     const Link& link =

@@ -34,6 +34,7 @@ bool Links::superseded_before(Peer peer, Time time) const {
 void Links::outlive(Incarnation predecessor) {
   self_.outlived = predecessor;
   any_outlived_ = true;
+  note_trouble();
   for (const Link& link : links_.all()) ping(link.node);
 }
 
@@ -44,6 +45,18 @@ bool Links::outlived(Peer peer) const {
 Settled Links::settled(Peer peer) const {
   const Link* link = find(peer.node);
   return link != nullptr && link->incarnation == peer.incarnation ? link->settled : Settled{};
+}
+
+// A link that is asleep has no tenant or keeper at its end, or one that pulses show to be well.
+bool Links::troubled() const {
+  const Time now = context_.now;
+  return now < troubled_until_ ||
+         std::ranges::any_of(
+             links_.awake(),
+             [&](const Link& link) {
+               return (link.tenant && now - link.lease.renewed_at() > context_.timing.silence) ||
+                      (link.leased_until > now && !can_keep(link.node));
+             });
 }
 
 bool Links::responsive(NodeId node) const {
@@ -137,6 +150,7 @@ bool Links::spare(NodeId node) const {
 void Links::note_missed(Peer peer) {
   Link* link = links_.find(peer.node);
   if (link == nullptr || link->incarnation != peer.incarnation || !spare(peer.node)) return;
+  note_trouble();
   if (link->suspect_until < context_.now) ++context_.counters.spares_suspected;
   link->suspect_until = context_.now + suspect_leases * context_.timing.lease;
 }
@@ -207,6 +221,7 @@ void Links::close_session(Peer tenant, std::uint64_t session) {
   Link& link = this->link(tenant.node);
   if (link.incarnation != tenant.incarnation || link.lease.session() != session) return;
   link.lease.close_session();
+  note_trouble();
   using std::chrono::milliseconds;
   context_.ports.programs.note(
       Severity::notice,

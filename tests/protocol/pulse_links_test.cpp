@@ -2,6 +2,7 @@
 // all, so each lease can be compared with what its giver would wait for.
 #include <map>
 
+#include "keeping/common_lease.h"
 #include "link/links.h"
 #include "story.h"
 
@@ -273,6 +274,23 @@ TEST_F(PulseLinks, APulseProlongsOnlyAPromiseThatHasRunSinceItsEntry) {
   EXPECT_FALSE(promised.prolong_by_pulse(entered));
   context.now += lease / 4;
   EXPECT_TRUE(promised.prolong_by_pulse(context.now - lease / 6));
+}
+
+// It answers again before the common lease is next looked at, but knows nothing of its tenancies.
+TEST_F(PulseLinks, AKeeperThatHasStartedAgainFailsTheCommonLease) {
+  Mesh::Node& node = mesh[tenant];
+  Subscriptions subscriptions{node.context, node.links};
+  CommonLease common{node.context, node.links, subscriptions};
+  Seats seats;
+  for (std::uint16_t seat = 0; seat < keeper_count; ++seat)
+    seats[seat].node = static_cast<NodeId>(keeper - seat);
+  ASSERT_TRUE(common.join(seats, false, node.links.promise(NodeId{keeper}).until));
+  mesh.restart(keeper);
+  mesh.run_for(lease / 3);
+  ASSERT_GT(node.links.promise(NodeId{keeper}).until, mesh.now + lease / 2);
+  const NodeBits failing = common.failing_keepers();
+  EXPECT_TRUE(failing.has(NodeId{keeper}));
+  EXPECT_FALSE(failing.has(seats[1].node));
 }
 
 /// Node 1 of the tree by itself, with the test for its parent and its child.
