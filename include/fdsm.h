@@ -91,11 +91,12 @@ int fdsm_abandon(fdsm_t* dsm, uint32_t id);
 int fdsm_barrier(fdsm_t* dsm);
 /* Says that the job could go on from here, with no lock held. It is no barrier, and acknowledges nothing. At
  * the steps that fdsm chooses, by their cost, the failures so far and --max-lost, it is
- * fdsm_checkpoint_start, but refused in all ranks if in any. Ten refusals with no checkpoint between end the
- * process with status 1. */
+ * fdsm_checkpoint_start, but refused in all ranks if in any, and mostly kept only in three hosts' memory. Ten
+ * refusals with no checkpoint between end the process with status 1. */
 int fdsm_step(fdsm_t* dsm, uint64_t step);
 /* Sets `due` to 1 in every rank if fdsm_step with that step would take a checkpoint, and otherwise to 0. Call
- * it once a step, before fdsm_step or in its place. Steps stay due until a checkpoint is taken. */
+ * it once a step, before fdsm_step or in its place. Steps stay due until a checkpoint is taken. A job
+ * that asks takes only synced ones. */
 int fdsm_checkpoint_due(fdsm_t* dsm, uint64_t step, int* due);
 /* A barrier that saves all stores and keeps the block as it stands. It first flushes the process's output:
  * standard streams, FILEs, Fortran units, and NetCDF and HDF5 files. FDSM_INVALID if that fails, or with a

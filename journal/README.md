@@ -61,6 +61,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Checkpoints in the engine, and overlapped](overlap.md) | current, but for its meetings: see [one-checkpoint.md](one-checkpoint.md) |
 | [One checkpoint procedure, in three meetings](one-checkpoint.md) | current |
 | [fdsm chooses the steps for checkpoints](steps.md) | current |
+| [Checkpoints in memory](memory-checkpoints.md) | current |
 | [A cheaper saved page](parcels.md) | current, but for the owner's path: see [owners-extents.md](owners-extents.md), and for even shares: see [early-saves.md](early-saves.md) |
 | [Extents at owners](owners-extents.md) | current, but for early saves: see [early-saves.md](early-saves.md) |
 | [Keeping the disks busy](early-saves.md) | current |

@@ -117,6 +117,19 @@ void Faults::notice_half_saved() {
   ambush_.reset();
 }
 
+void Faults::notice_memory_work() {
+  if (memory_ambushes_ == 0 || !random_.percent(20)) return;
+  --memory_ambushes_;
+  const auto kind = random_.one_of<Kind>({{"two crashes at once", &Faults::crash_two},
+                                          {"two crashes at once", &Faults::crash_two},
+                                          {"instant restart", &Faults::bounce},
+                                          {"isolated host", &Faults::isolate}});
+  after(random_.scaled(30ms), [this, kind] {
+    world_.count("fault around a memory checkpoint");
+    strike(kind, random_.pick(cluster_.machines()));
+  });
+}
+
 void Faults::overload() {
   const Duration lease = cluster_.settings().lease;
   cluster_.fabric().conditions.latency = random_.up_to(lease / 40);
@@ -197,6 +210,7 @@ void Faults::eventually(World::Action action) {
 }
 
 void Faults::freeze() {
+  memory_ambushes_ = 0;
   ++freezes_;
   traps_.clear();
   censors_.clear();

@@ -21,6 +21,10 @@ class Faults {
   void plan_for_spares(Duration beat, std::uint64_t beats);
   /// A checkpoint is being saved, and some storms wait for that.
   void notice_half_saved();
+  /// So many times, hosts fail just after notice_memory_work().
+  void plan_for_memory_work() { memory_ambushes_ = random_.one_of({0, 1, 3}); }
+  /// A memory checkpoint is about to be taken and sent, or put back.
+  void notice_memory_work();
   /// From now on the network and the disks are slow, and nodes stall again and again for up to a third of a
   /// lease.
   void overload();
@@ -117,6 +121,7 @@ class Faults {
   std::set<NodeId> spares_;
   /// Strikes after so many more ranks have gone on from a checkpoint.
   std::optional<std::pair<std::uint64_t, Kind>> ambush_;
+  int memory_ambushes_ = 0;
   bool lasting_ = false;
   bool unharmed_ = false;
   std::uint64_t freezes_ = 0;

@@ -13,7 +13,7 @@ const std::map<std::string, Weather> weathers{
     {"overload", Weather::overload}, {"spares-fail", Weather::spares_fail},
     {"storm", Weather::storm},       {"wear", Weather::wear}};
 const std::map<std::string, Load> loads{
-    {"clients", Load::clients}, {"job", Load::job}, {"lifetime", Load::lifetime}};
+    {"clients", Load::clients}, {"job", Load::job}, {"lifetime", Load::lifetime}, {"steps", Load::steps}};
 
 void parse_range(const std::string& text, Campaign& campaign) {
   const char* end = text.data() + text.size();

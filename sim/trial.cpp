@@ -158,6 +158,12 @@ class Trial {
     const bool ranks_fail = weather_ == Weather::one_failure || any_may_fail();
     if (load_ == Load::job) {
       workload_ = std::make_unique<Job>(cluster_, beat_, rounds * beats_ / 2, ranks_fail);
+    } else if (load_ == Load::steps) {
+      auto job =
+          std::make_unique<Job>(cluster_, beat_, cluster_.size() > 16 ? 3 : rounds * beats_, ranks_fail);
+      job->rely_on_steps();
+      job->on_memory_work = [this] { faults_.notice_memory_work(); };
+      workload_ = std::move(job);
     } else if (load_ == Load::lifetime) {
       workload_ = std::make_unique<Lifetime>(cluster_, beat_,
                                              ranks_fail ? std::nullopt : std::optional{faults_.spares()});
@@ -178,6 +184,7 @@ class Trial {
     if (weather_ == Weather::storm) {
       faults_.plan_storm(beat_, beats_);
       if (load_ == Load::lifetime) faults_.plan_losses(beat_, beats_);
+      if (load_ == Load::steps) faults_.plan_for_memory_work();
       Conditions& conditions = cluster_.fabric().conditions;
       conditions.loss_percent = random_.one_of({0, 0, 0, 1, 10});
       conditions.repeat_percent = random_.one_of({0, 0, 1, 10});

@@ -13,7 +13,7 @@ enum class Weather : std::uint8_t {
   storm,
   wear,  ///< Disks rot, die and go back in time, and shards move far. No seed chooses it.
 };
-enum class Load : std::uint8_t { clients, job, lifetime };
+enum class Load : std::uint8_t { clients, job, lifetime, steps };
 
 /// The seed chooses whatever is left empty.
 struct Options {

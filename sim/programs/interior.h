@@ -12,6 +12,9 @@ class Interior {
   Interior(Cluster& cluster, std::size_t ranks, const std::set<PageId>& taken);
 
   /// Checks that the rank's pages are those of the step before, and rewrites some.
+  void leave_out(const std::set<PageId>& pages) {
+    for (const PageId page : pages) ranks_.erase(page);
+  }
   Task advance(Process& process, std::size_t rank, std::uint64_t step);
   /// A rank has been told that the checkpoint of that step is saved.
   void expect_saved(std::uint64_t step);

@@ -41,6 +41,20 @@ Job::Job(Cluster& cluster, Duration beat, std::uint64_t steps, bool ranks_fail)
   supervise();
 }
 
+void Job::rely_on_steps() {
+  relies_on_steps_ = true;
+  memory_policy_ = random_.percent(80) ? MemoryPolicy::every_step : MemoryPolicy::paced;
+  kills_left_ = random_.one_of({2, 8});
+  offers_a_step_ = random_.one_of({1, 1, 3});
+  checkpoint_every_ = random_.one_of({4, 9, 1000});
+  sums_a_step_ = std::min<std::uint64_t>(sums_a_step_, 1);
+  max_lost_ = beat_ * random_.one_of({20, 1000});
+  strict_ = strict_ && random_.percent(20);
+  has_tickers_ = random_.percent(50);
+  if (!has_tickers_ && random_.percent(70)) stray_percent_ = 0;
+  interior_.leave_out(shared_pages());
+}
+
 Address Job::address_of(std::size_t slot) const {
   const std::uint64_t pages = cluster_.layout().block_pages();
   const std::uint64_t nth = slot / slots_a_page_;
@@ -48,8 +62,9 @@ Address Job::address_of(std::size_t slot) const {
 }
 
 std::set<PageId> Job::shared_pages() const {
-  std::set<PageId> pages{twin(1).page};
-  for (std::size_t slot = 0; address_of(slot) != twin(1); ++slot) pages.insert(address_of(slot).page);
+  const Address last = relies_on_steps_ ? clock(rank_count_ - 1) : twin(1);
+  std::set<PageId> pages{last.page};
+  for (std::size_t slot = 0; address_of(slot) != last; ++slot) pages.insert(address_of(slot).page);
   return pages;
 }
 
@@ -125,7 +140,7 @@ Task Job::launch(Process& launcher) {
 
   attempt_ = record.attempt;
   world_.count("job attempts");
-  Membership membership{.attempt = attempt_, .cadence = record.cadence};
+  Membership membership{.attempt = attempt_, .cadence = record.cadence, .memory_policy = memory_policy_};
   membership.cadence.max_lost = max_lost_;
   for (std::size_t index = 0; index < rank_count_; ++index) {
     Machine& home = cluster_.machine(NodeId(index % cluster_.size()));
@@ -183,7 +198,14 @@ Task Job::run(Rank& rank) {
     co_await add_fluxes(rank, ++step);
     co_await add_up(rank, step);
     co_await interior_.advance(process, rank.membership.rank, step);
+    if (relies_on_steps_) {
+      if (rank.stretch == last_stretch_) makers_[step] = rank.stretch;
+      co_await store(rank, signature(rank.membership.rank), rank.stretch);
+    }
+    rank.ticks = rank.ticker_runs = has_tickers_;
+    if (has_tickers_) process.start_thread(tick(rank));
     co_await offer_checkpoints(rank, step);
+    for (rank.ticks = false; rank.ticker_runs;) co_await process.sleep(1ms);
     if (has_workers_ && random_.below(rank_count_) == 0) start_worker(rank);
     if (step == regret_at_ && !std::exchange(regretted, true)) {
       co_await restore(rank, step);
@@ -419,11 +441,13 @@ Task Job::checkpoint(Rank& rank, std::uint64_t step) {
 // Nothing keeps the ranks together between these.
 Task Job::offer_checkpoints(Rank& rank, std::uint64_t step) {
   const auto ask = [&](const Call& call) { return insist(rank, call); };
-  const Call save = call::Checkpoint{{.kind = Purpose::Kind::checkpoint_start, .argument = step}};
+  call::Checkpoint save{.purpose = {.kind = Purpose::Kind::checkpoint_start, .argument = step},
+                        .may_be_in_memory = relies_on_steps_,
+                        .at_rest = !has_tickers_ && stray_percent_ == 0};
   for (std::uint64_t offer = 0; offer < offers_a_step_; ++offer) {
     co_await rank.process.sleep(random_.scaled(hurrying_ ? 1ms : beat_ / 8));
     bool due = false;
-    co_await decide_step(rank.process, ask, rank.result, due);
+    co_await decide_step(rank.process, ask, rank.result, due, relies_on_steps_);
     const bool for_others = was_due_.try_emplace({rank.membership.attempt, ++rank.offers}, due).first->second;
     world_.require(due == for_others, "job: step {} was due in only some ranks", rank.offers);
     const std::uint64_t vetoer = scramble(rank.offers + rank.membership.attempt) % (6 * rank_count_);
@@ -433,7 +457,17 @@ Task Job::offer_checkpoints(Rank& rank, std::uint64_t step) {
     }
     if (due) world_.count("paced checkpoints");
     rank.saves = step;
-    if (due) co_await insist(rank, save);
+    const std::uint64_t copier = scramble(rank.offers * 3 + rank.membership.attempt) % (4 * rank_count_);
+    const bool any_copies = relies_on_steps_ && copier < rank_count_;
+    save.copies = any_copies && copier == rank.membership.rank ? call::Checkpoint::Copies::sound
+                                                               : call::Checkpoint::Copies::none;
+    const Call call = save;
+    if (due) tempt_fate(rank);
+    if (due) co_await insist(rank, call);
+    while (due && any_copies && rank.result != 0) {
+      co_await rank.process.sleep(random_.scaled(random_.percent(3) ? cluster_.settings().lease : 1ms));
+      co_await insist(rank, call);
+    }
     rank.saves.reset();
   }
 }
@@ -456,10 +490,60 @@ Task Job::be_refused(Rank& rank, std::uint64_t step, bool vetoes) {
 Task Job::restore(Rank& rank, std::uint64_t& step) {
   const std::uint64_t least = saved_step_;
   const Call call = call::Checkpoint{{.kind = Purpose::Kind::restore}};
+  if (rank.membership.attempt > 1) tempt_fate(rank);
   co_await insist(rank, call);
   step = rank.result;
   world_.require(step >= least, "job: went back to step {}, although step {} was saved", step, least);
   if (rank.membership.rank == 0) world_.count("job restores");
+  if (relies_on_steps_) co_await check_moment(rank, step);
+}
+
+void Job::tempt_fate(Rank& rank) {
+  if (!relies_on_steps_ || random_.below(rank_count_) != 0) return;
+  on_memory_work();
+  if (!ranks_fail_ || kills_left_ == 0 || !random_.percent(25)) return;
+  --kills_left_;
+  rank.process.later(random_.scaled(100ms), [&rank] {
+    if (!rank.done) rank.process.kill();
+  });
+}
+
+Task Job::tick(Rank& rank) {
+  const Address address = clock(rank.membership.rank);
+  for (int left = 200; rank.ticks && left > 0; --left) {
+    co_await rank.process.sleep(random_.scaled(2ms));
+    const Mapped mapped = co_await rank.process.touch(address.page, Access::write);
+    next_ticks_[{rank.stretch, rank.membership.rank, word_of(mapped.bytes, address.word)}] = ++ticks_;
+    rank.process.store(address, ticks_);
+  }
+  rank.ticker_runs = false;
+}
+
+Task Job::check_moment(Rank& rank, std::uint64_t step) {
+  rank.stretch = std::max(rank.stretch, std::uint64_t{rank.membership.attempt} << 8) + 1;
+  if (rank.stretch > last_stretch_) {
+    last_stretch_ = rank.stretch;
+    makers_.erase(makers_.upper_bound(step), makers_.end());
+    world_.require(step == 0 || makers_.contains(step), "job: went on from step {}, which had been given up",
+                   step);
+    origins_[rank.stretch] = makers_[step];
+  }
+  if (!origins_.contains(rank.stretch)) co_return;
+  const std::uint64_t origin = origins_[rank.stretch];
+  co_await expect(rank, signature(rank.membership.rank), origin);
+  if (rank.membership.rank != 0 || !has_tickers_ || step == steps_) co_return;
+
+  std::uint64_t latest = 0;
+  std::uint64_t first_missing = UINT64_MAX;
+  for (std::uint32_t other = 0; other < rank_count_; ++other) {
+    const Mapped mapped = co_await rank.process.touch(clock(other).page, Access::read);
+    const std::uint64_t time = word_of(mapped.bytes, clock(other).word);
+    latest = std::max(latest, time);
+    if (const auto next = next_ticks_.find({origin, other, time}); next != next_ticks_.end())
+      first_missing = std::min(first_missing, next->second);
+  }
+  world_.require(latest < first_missing, "job: a restore has tick {}, but not tick {}", latest,
+                 first_missing);
 }
 
 Task Job::expect(Rank& rank, Address address, std::uint64_t value) {

@@ -15,6 +15,9 @@ class Job final : public Workload {
   /// Unless `ranks_fail`, no attempt may end before all its ranks are done.
   Job(Cluster& cluster, Duration beat, std::uint64_t steps, bool ranks_fail);
 
+  /// Before it starts. It then seldom takes a checkpoint of its own, so that most are in memory.
+  void rely_on_steps();
+
   void wind_down() override { hurrying_ = true; }
   [[nodiscard]] bool finished() const override { return finished_; }
   Task audit(Process& auditor) override;
@@ -36,6 +39,9 @@ class Job final : public Workload {
     std::uint64_t tickets_made = 0;
     std::uint64_t stirs = 0;
     std::unique_ptr<FakeDirect> direct{};
+    std::uint64_t stretch = 0;  ///< Names its work since its last restore. Later ones have higher names.
+    bool ticks = false;
+    bool ticker_runs = false;
 
     void take(const Answer& answer) {
       result = answer.value;
@@ -65,6 +71,10 @@ class Job final : public Workload {
   Task offer_checkpoints(Rank& rank, std::uint64_t step);
   Task be_refused(Rank& rank, std::uint64_t step, bool vetoes);
   Task restore(Rank& rank, std::uint64_t& step);
+  void tempt_fate(Rank& rank);
+  Task tick(Rank& rank);
+  /// A restore must give one moment of one stretch, and no work that an earlier restore has given up.
+  Task check_moment(Rank& rank, std::uint64_t step);
   Task expect(Rank& rank, Address address, std::uint64_t value);
   Task store(Rank& rank, Address address, std::uint64_t value);
   Task insist(Rank& rank, Call call);
@@ -80,6 +90,10 @@ class Job final : public Workload {
   [[nodiscard]] Address sum() const { return address_of(cells_ + flags_ + 1); }
   /// The two are equal outside the workers' sections.
   [[nodiscard]] Address twin(std::size_t which) const { return address_of(cells_ + flags_ + 2 + which); }
+  /// Has the stretch that made the rank's last step.
+  [[nodiscard]] Address signature(std::size_t rank) const { return twin(2 + 2 * rank); }
+  /// Another thread of the rank keeps storing there during its calls of fdsm_step.
+  [[nodiscard]] Address clock(std::size_t rank) const { return twin(3 + 2 * rank); }
 
   Cluster& cluster_;
   World& world_;
@@ -115,6 +129,7 @@ class Job final : public Workload {
   std::uint64_t saved_step_ = 0;  ///< The last that a rank was told is saved.
   /// The serial run: every cell after each subcycle.
   std::vector<std::vector<std::uint64_t>> serial_;
+  bool relies_on_steps_ = false;
   Interior interior_{cluster_, rank_count_, shared_pages()};
   std::map<std::uint32_t, std::vector<Board::Place>> boards_;  ///< By attempt.
   std::vector<FakeDirect*> directs_;
@@ -130,6 +145,15 @@ class Job final : public Workload {
   Process* outsider_ = nullptr;
   Process* stopper_ = nullptr;
   Time launched_at_{};
+  MemoryPolicy memory_policy_{};
+  bool has_tickers_ = false;
+  int kills_left_ = 0;
+  std::uint64_t ticks_ = 0;
+  /// By stretch, rank and the value of its clock: the next.
+  std::map<std::tuple<std::uint64_t, std::uint32_t, std::uint64_t>, std::uint64_t> next_ticks_;
+  std::uint64_t last_stretch_ = 0;
+  std::map<std::uint64_t, std::uint64_t> makers_;   ///< By step: the stretch whose work still stands.
+  std::map<std::uint64_t, std::uint64_t> origins_;  ///< By stretch: the one that it must go on from.
   bool hurrying_ = false;
   bool finished_ = false;
 };

@@ -19,6 +19,8 @@ class Workload {
   std::function<void(NodeId node, Duration waited, bool for_lock)> on_wait;
   /// Told when a rank goes on from a checkpoint that is not saved yet.
   std::function<void()> on_half_saved;
+  /// Told when a memory checkpoint may be about to be taken, or put back.
+  std::function<void()> on_memory_work;
 };
 
 [[nodiscard]] inline Duration until_next_beat(World& world, Duration beat) {

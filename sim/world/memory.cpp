@@ -152,6 +152,13 @@ void FakeMemory::update(PageId id, const SharedBytes& bytes) {
   page.bytes = bytes;
 }
 
+void FakeMemory::overwrite(PageId id, const PageBytes& bytes) {
+  machine_.trace("memory overwrite p{}", raw(id));
+  Page& page = held(id, "overwrite");
+  world_.require(page.access == Access::write, "contract: overwrote page {}, which is not writable", raw(id));
+  page.bytes = std::make_shared<PageBytes>(bytes);
+}
+
 const PageBytes& FakeMemory::bytes(PageId id) {
   static const PageBytes zeros{};
   const Page& page = held(id, "bytes");

@@ -48,6 +48,7 @@ class FakeMemory final : public Memory {
   void hold_stores(ProcessId process, bool held) override;
   void expect_discard(ProcessId process, std::span<const PageId> pages) override;
   bool letting_go(ProcessId process) override;
+  void overwrite(PageId id, const PageBytes& bytes) override;
   void update(PageId page, const SharedBytes& bytes) override;
   const PageBytes& bytes(PageId page) override;
   void mark_saved(PageId page) override;

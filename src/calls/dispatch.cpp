@@ -4,6 +4,7 @@
 #include "calls/processes.h"
 #include "core/overloaded.h"
 #include "core/planted.h"
+#include "record/pages.h"
 
 namespace fdsm {
 namespace {
@@ -49,73 +50,79 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
     blocked_.push_back(id);
   };
   if (synchronises(pending.call)) advisor_.pause(pending.process, meets(pending.call));
-  std::visit(Overloaded{
-                 [&](const call::Read& read) { coherence_.demand(read.page).reads.push_back(id); },
-                 [&](const call::Wait& wait) {
-                   exchange_.wait(pending.process, wait);
-                   process.peeks = process.maps && process.attempt != 0;
-                   coherence_.demand(wait.page).waiters.push_back(
-                       {id, wait.offset, wait.value, process.peeks, wait.is_signed});
-                 },
-                 [&](const call::Declare& declared) {
-                   exchange_.declare(pending.process, declared);
-                   finish(id, {});
-                 },
-                 [&](const call::Beats&) { finish(id, {}); },
-                 [&](const call::OpenRefresh& refresh) {
-                   std::uint64_t& open = open_refreshes_[{process.rank, refresh.array}];
-                   finish(id, {.value = refresh.replaces ? std::exchange(open, refresh.exchange) : open});
-                 },
-                 [&](const call::Where& where) { coherence_.demand(where.page).locates.push_back(id); },
-                 [&](const call::Modify& modify) {
-                   if (!may_write(pending.process, modify.page))
-                     return finish(
-                         id, refusal(std::string{why_not(BlockUse::write, context_.era.exclusive % 2 == 1
-                                                                              ? Block::held
-                                                                              : context_.era.block.now)}));
-                   if (locks_.holds_any(pending.process, LockSpace::program))
-                     sections_.note_write(pending.process, modify.page);
-                   after_stores();
-                 },
-                 [&](const call::Sync& sync) {
-                   after_stores();
-                   families_.rank_begins_sync(pending.process, id);
-                   if (sync.whole_node) pending.mark = coherence_.frames().save_all();
-                 },
-                 [&](const call::Lock& lock) { locks_.acquire(pending.process, id, lock); },
-                 [&](const call::Unlock& unlock) {
-                   const auto holder = holder_of(pending.process, unlock.name);
-                   if (!holder) return finish(id, {Outcome::invalid});
-                   if (unlock.broken) locks_.mark_broken(*holder, unlock.name);
-                   if (unlock.unused) return blocked_.push_back(id);
-                   if (process.maps) sections_.note_stores(pending.process);
-                   if (planted("unlock-saves-nothing") && process.borrows) return blocked_.push_back(id);
-                   after_stores();
-                 },
-                 [&](call::Barrier& barrier) {
-                   advisor_.reach_barrier(pending.process, barrier.site);
-                   reach_barrier(id, pending.process, std::move(barrier));
-                 },
-                 [&](const call::Checkpoint& made) { reach_checkpoint(id, pending.process, made); },
-                 [&](const call::Step&) { reach_step(id, pending.process); },
-                 [&](const call::AwaitCommit&) { blocked_.push_back(id); },
-                 [&](const call::ReadPinned& read) { recollection_.start(id, read); },
-                 [&](const call::Restore& restore) { inquiries_.start(id, restore); },
-                 [&](const call::Survey& survey) { inquiries_.start(id, survey); },
-                 [&](const call::Spread& spread) { inquiries_.start(id, spread); },
-                 [&](const call::Flush& flush) { flushes_.start(id, flush); },
-                 [&](const call::Stocktake& stocktake) { stocktaking_.start(id, stocktake); },
-                 [&](const call::Keeps& keeps) {
-                   if (process.attempt == context_.attempt)
-                     custody_.note(process.rank, pending.process, keeps);
-                   finish(id, {});
-                 },
-                 [&](const call::Patience& patience) {
-                   process.patient = !planted("launcher-urges") && patience.as_the_job;
-                   finish(id, {});
-                 },
-             },
-             pending.call);
+  std::visit(
+      Overloaded{
+          [&](const call::Read& read) { coherence_.demand(read.page).reads.push_back(id); },
+          [&](const call::Wait& wait) {
+            exchange_.wait(pending.process, wait);
+            process.peeks = process.maps && process.attempt != 0;
+            coherence_.demand(wait.page).waiters.push_back(
+                {id, wait.offset, wait.value, process.peeks, wait.is_signed});
+          },
+          [&](const call::Declare& declared) {
+            exchange_.declare(pending.process, declared);
+            finish(id, {});
+          },
+          [&](const call::Beats&) { finish(id, {}); },
+          [&](const call::OpenRefresh& refresh) {
+            std::uint64_t& open = open_refreshes_[{process.rank, refresh.array}];
+            finish(id, {.value = refresh.replaces ? std::exchange(open, refresh.exchange) : open});
+          },
+          [&](const call::Where& where) { coherence_.demand(where.page).locates.push_back(id); },
+          [&](const call::Modify& modify) {
+            if (!may_write(pending.process, modify.page))
+              return finish(id, refusal(std::string{why_not(BlockUse::write, context_.era.exclusive % 2 == 1
+                                                                                 ? Block::held
+                                                                                 : context_.era.block.now)}));
+            if (locks_.holds_any(pending.process, LockSpace::program))
+              sections_.note_write(pending.process, modify.page);
+            if (process.attempt != 0 && modify.page >= context_.layout.control_page(job::first_arrays_page))
+              coherence_.frames().changes().note_beyond_block();
+            after_stores();
+          },
+          [&](const call::Sync& sync) {
+            after_stores();
+            families_.rank_begins_sync(pending.process, id);
+            if (sync.whole_node) pending.mark = coherence_.frames().save_all();
+          },
+          [&](const call::Lock& lock) { locks_.acquire(pending.process, id, lock); },
+          [&](const call::Unlock& unlock) {
+            const auto holder = holder_of(pending.process, unlock.name);
+            if (!holder) return finish(id, {Outcome::invalid});
+            if (unlock.broken) locks_.mark_broken(*holder, unlock.name);
+            if (unlock.broken && !planted("broken-section-in-memory"))
+              coherence_.frames().changes().note_beyond_block();
+            if (unlock.unused) return blocked_.push_back(id);
+            if (process.maps) sections_.note_stores(pending.process);
+            if (planted("unlock-saves-nothing") && process.borrows) return blocked_.push_back(id);
+            after_stores();
+          },
+          [&](call::Barrier& barrier) {
+            advisor_.reach_barrier(pending.process, barrier.site);
+            reach_barrier(id, pending.process, std::move(barrier));
+          },
+          [&](const call::Checkpoint& made) { reach_checkpoint(id, pending.process, made); },
+          [&](const call::Step& step) {
+            if (!step.may_be_in_memory && process.attempt != 0) checkpoints_.pacer().rule_out_memory();
+            reach_step(id, pending.process);
+          },
+          [&](const call::AwaitCommit&) { blocked_.push_back(id); },
+          [&](const call::ReadPinned& read) { recollection_.start(id, read); },
+          [&](const call::Restore& restore) { inquiries_.start(id, restore); },
+          [&](const call::Survey& survey) { inquiries_.start(id, survey); },
+          [&](const call::Spread& spread) { inquiries_.start(id, spread); },
+          [&](const call::Flush& flush) { flushes_.start(id, flush); },
+          [&](const call::Stocktake& stocktake) { stocktaking_.start(id, stocktake); },
+          [&](const call::Keeps& keeps) {
+            if (process.attempt == context_.attempt) custody_.note(process.rank, pending.process, keeps);
+            finish(id, {});
+          },
+          [&](const call::Patience& patience) {
+            process.patient = !planted("launcher-urges") && patience.as_the_job;
+            finish(id, {});
+          },
+      },
+      pending.call);
 }
 
 CallId Processes::make(Call call, std::optional<Answer>& answer) {
@@ -308,6 +315,8 @@ void Processes::finish(CallId call, Answer answer) {
   const auto* lock = std::get_if<call::Lock>(&made.call);
   const bool granted = answer.outcome == Outcome::ok || answer.outcome == Outcome::holder_died;
   if (answer.outcome == Outcome::holder_died) ++context_.counters.locks_broken;
+  if (answer.outcome == Outcome::holder_died && lock != nullptr && lock->name.space == LockSpace::program)
+    coherence_.frames().changes().note_beyond_block();
   // Pages are closed for a checkpoint one by one, and a section must not begin on the last of them.
   if (lock != nullptr && granted && coherence_.local().frozen()) coherence_.frames().protect_all();
   if (const auto* wait = std::get_if<call::Wait>(&made.call)) exchange_.waited(made.process, *wait);

@@ -94,7 +94,7 @@ void Processes::reach_checkpoint(CallId id, ProcessId caller, call::Checkpoint m
     from = repeats ? std::max(from, context_.now)
                    : context_.now + leases_without_own_sections * context_.settings.lease;
     if (made.has_functions) from = never;
-    if (!was_counted) checkpoints_.note_copies(made.copies);
+    if (!was_counted) checkpoints_.note_call(made);
     note_absence(caller, false);
     return go_to_meeting();
   }
@@ -159,17 +159,43 @@ void Processes::note_absence(ProcessId id, bool absent) {
 // Until the checkpoint or restore is over, their stores would be taken for earlier ones.
 void Processes::hold_back_the_absent() {
   std::erase_if(absent_, [&](std::uint32_t rank) { return !gathers(rank); });
-  if (!std::exchange(holds_some_back_, !absent_.empty()) && absent_.empty()) return;
+  const bool holds_all = checkpoints_.overlays() && !planted("stores-pass-the-overlay");
+  const bool holds_some = holds_all || !absent_.empty();
+  if (!std::exchange(holds_some_back_, holds_some) && !holds_some) return;
   for (auto& [id, process] : processes_) {
     const bool absent = process.attempt == context_.attempt && absent_.contains(process.rank);
     // The checkpoint or restore will wait for the section of another of the rank's processes.
-    const bool held = absent && (attends(id) || !in_section(id));
+    const bool held =
+        (absent && (attends(id) || !in_section(id))) || (holds_all && process.attempt == context_.attempt);
     if (process.gone || process.fenced || std::exchange(process.held, held) == held) continue;
     context_.ports.memory.hold_stores(id, held);
     held ? coherence_.frames().protect_all() : coherence_.local().retry_stalled();
     for (const PageId page : std::exchange(process.held_faults, {})) fault(id, page, Access::write);
     if (!held) locks_.ask_again();
   }
+}
+
+// A thread that already waits for its page makes no second fault.
+void Processes::hold_ranks_stores() {
+  hold_back_the_absent();
+  for (auto& [id, process] : processes_) {
+    if (process.held && process.maps && !rests(id))
+      std::ranges::copy(coherence_.stores_awaited_by(id), std::back_inserter(process.held_faults));
+  }
+}
+
+bool Processes::rests(ProcessId id) const {
+  return std::ranges::any_of(calls_, [&](const auto& entry) {
+    const auto* made = std::get_if<call::Checkpoint>(&entry.second->call);
+    return made != nullptr && made->at_rest &&
+           std::ranges::count(families_.of_process(id), entry.second->process) != 0;
+  });
+}
+
+bool Processes::ranks_rest() const {
+  return planted("ranks-always-rest") || std::ranges::all_of(processes_, [&](const auto& entry) {
+           return entry.second.attempt != context_.attempt || entry.second.gone || rests(entry.first);
+         });
 }
 
 void Processes::met_for_checkpoint() { context_.saves_gather = false; }

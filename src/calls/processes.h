@@ -105,6 +105,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   [[nodiscard]] bool loads(ProcessId process) const override;
   void met_for_checkpoint() override;
   void thawed() override;
+  [[nodiscard]] bool ranks_rest() const override;
+  void hold_ranks_stores() override;
   [[nodiscard]] bool sections_wait() const override;
   [[nodiscard]] bool outsider_waits() const override { return outsider_waits_; }
 
@@ -121,7 +123,7 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
     bool borrows = false;  ///< As the Memory was last told.
     bool fenced = false;
     bool gone = false;
-    bool held = false;  ///< Its rank is one of `absent_`.
+    bool held = false;  ///< Its rank is one of `absent_`, or its restore stores pages.
     std::vector<PageId> held_faults;
     Time free_since = never;  ///< Only advice has kept it at its barrier since then.
 
@@ -183,6 +185,8 @@ class Processes final : public PageUsers, public LockUsers, public CheckpointUse
   /// If not, the call has been refused.
   [[nodiscard]] bool take_seat(CallId id, ProcessId caller, call::Barrier barrier);
   [[nodiscard]] std::optional<Purpose> open_call_of(std::uint32_t rank) const;
+  /// As call::Checkpoint::at_rest, through any of its handles.
+  [[nodiscard]] bool rests(ProcessId id) const;
   void note_absence(ProcessId id, bool absent);
   void hold_back_the_absent();
   [[nodiscard]] bool puts_own_sections_off(ProcessId id) const;

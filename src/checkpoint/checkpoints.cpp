@@ -6,11 +6,19 @@
 
 #include "collective/tally.h"
 #include "core/planted.h"
+#include "in_memory/in_memory.h"
 #include "record/encoding.h"
 #include "record/events.h"
 
 namespace fdsm {
 namespace {
+
+/// The objections that a checkpoint's first meeting may hear.
+constexpr std::uint8_t is_vetoed = 1;
+constexpr std::uint8_t holds_a_lock = 2;
+constexpr std::uint8_t has_copies = 4;
+constexpr std::uint8_t is_to_be_synced = 8;
+constexpr std::uint8_t memory_will_not_do = 16;
 
 /// It calls a cut off, and the ranks never hear it.
 constexpr Outcome rank_is_late = Outcome::unavailable;
@@ -29,11 +37,13 @@ constexpr const char* section_sleeps =
 
 }  // namespace
 
-Checkpoints::Checkpoints(Context& context, Coherence& coherence, Meetings& meetings, CheckpointUsers& users)
+Checkpoints::Checkpoints(Context& context, Coherence& coherence, Meetings& meetings, CheckpointUsers& users,
+                         InMemory& in_memory)
     : context_(context),
       coherence_(coherence),
       meetings_(meetings),
       users_(users),
+      in_memory_(in_memory),
       record_(std::make_unique<job::JobRecord>()) {}
 
 Checkpoints::~Checkpoints() = default;
@@ -41,14 +51,23 @@ Checkpoints::~Checkpoints() = default;
 void Checkpoints::begin(const Membership& membership) {
   call_.abort();
   write_back_.abort();
+  noting_.abort();
+  in_memory_.stop();
+  coherence_.frames().changes().begin(membership.nodes);
+  next_must_be_synced_ = overlays_ = false;
+  told_obstacle_ = nullptr;
   next_veto_ = Veto::none;
   next_copies_ = Copies::none;
   put_back_by_.reset();
   has_copied_ = must_prepare_again_ = false;
   late_check_ = LateCheck::none;
   const std::set<NodeId> nodes(membership.nodes.begin(), membership.nodes.end());
-  rank_ = static_cast<std::uint32_t>(std::ranges::find(membership.nodes, context_.self.node) -
-                                     membership.nodes.begin());
+  all_ranks_ = membership.nodes.size();
+  ranks_.clear();
+  for (std::uint32_t rank = 0; rank < all_ranks_; ++rank) {
+    if (membership.nodes[rank] == context_.self.node) ranks_.push_back(rank);
+  }
+  rank_ = ranks_.at(0);
   part_ = static_cast<std::uint32_t>(std::distance(nodes.begin(), nodes.find(context_.self.node)));
   parts_ = static_cast<std::uint32_t>(nodes.size());
   pacer_.begin(membership, leads());
@@ -65,7 +84,9 @@ void Checkpoints::start(const Purpose& purpose) {
   purpose_ = purpose;
   veto_ = std::exchange(next_veto_, Veto::none);
   copies_ = std::exchange(next_copies_, Copies::none);
+  const bool must_be_synced = std::exchange(next_must_be_synced_, false);
   if (goes_on) return call_.advance();
+  must_be_synced_ = must_be_synced;
   call_.answer = {};
   pacer_.note_call();
   call_.enter(Phase::called);
@@ -80,10 +101,14 @@ bool Checkpoints::await_commit() {
 
 void Checkpoints::advance() {
   // A debt that was lost has ended the attempt, and must not pass for one that was paid.
-  for (Procedure* procedure : {&write_back_, &call_, &write_back_}) {
-    if (procedure->busy() && context_.attempt <= context_.era.ended) procedure->abort();
+  const bool ended = context_.attempt <= context_.era.ended;
+  if (ended && call_.busy()) in_memory_.stop();
+  follow_consignment();
+  for (Procedure* procedure : {&write_back_, &call_, &write_back_, &noting_}) {
+    if (procedure->busy() && ended) procedure->abort();
     procedure->advance();
   }
+  follow_consignment();
   if (put_back_by_ && meetings_.reached() >= *put_back_by_ + (meetings_.passed() == nullptr ? 1 : 0)) {
     put_back_by_.reset();
     users_.open_sections();
@@ -118,10 +143,22 @@ Task Checkpoints::take() {
   }
   const Saving saving = way_of_saving();
 
+  const bool synced = must_be_synced_ || saving != Saving::overlapped || pacer_.wants_synced();
+  bool uncopied = false;
+  if (!synced) co_await await_consignment(uncopied);
+
   // A rank that has yet to come may need a store or a section of this node's first.
-  co_await meet(use_locks() || veto_ != Veto::none || copies_ != Copies::none);
-  bool copies = false;
-  if (!planted("veto-goes-unheard") && call_.going() && objected()) co_await hear_objections(copies);
+  co_await meet((veto_ != Veto::none ? is_vetoed : 0) | (veto_ == Veto::lock ? holds_a_lock : 0) |
+                (copies_ != Copies::none ? has_copies : 0) | (synced ? is_to_be_synced : 0) |
+                (uncopied ? memory_will_not_do : 0));
+  if (!planted("veto-goes-unheard") && call_.going() && objected(is_vetoed)) {
+    call_.answer =
+        refusal(objected(holds_a_lock) ? "no checkpoint was taken: a rank holds a lock" : unprepared);
+    if (veto_ != Veto::none && cause_of_veto_) call_.answer = refusal(*cause_of_veto_);
+  }
+  const bool copies = objected(has_copies);
+  const bool meant_for_memory = !objected(is_to_be_synced);
+  const bool tries_memory = !objected(is_to_be_synced | memory_will_not_do);
   // A section may change the block together with a kept file or a variable.
   if (call_.going() && copies) co_await quiesce();
   const Time met = context_.now;
@@ -130,28 +167,37 @@ Task Checkpoints::take() {
   has_copied_ = copies;
   pacer_.note_copying(context_.now - met);
   pacer_.note_cut();
+  checks_ = 0;
+  bool in_memory = false;
+  if (tries_memory) co_await take_in_memory(in_memory);
+  if (call_.answer.outcome == rank_is_late) co_await await_the_late();
+  if (in_memory || !call_.going()) co_return;
+  if (meant_for_memory) ++context_.counters.memory_refusals;
+  pacer_.note_synced(meant_for_memory);
   // The next meeting takes the leader's era to every node, so none lets its ranks go on before the commit.
   const bool stops = leads() && context_.stopping();
   for (checks_ = 0; call_.going(); checks_ = std::min<int>(checks_ + 1, most_doublings_of_a_wait)) {
     co_await cut_and_save(saving, stops);
     if (call_.answer.outcome != rank_is_late) break;
-    // Processes outside the job must not wait for it too.
-    call_.answer = {};
-    call_.enter(Phase::draining);
-    while (question_) co_await call_.pause();
-    co_await meet();
+    co_await await_the_late();
   }
 }
 
+// Processes outside the job must not wait for it too.
+Task Checkpoints::await_the_late() {
+  call_.answer = {};
+  call_.enter(Phase::draining);
+  while (question_) co_await call_.pause();
+  co_await meet();
+}
+
 Task Checkpoints::cut_and_save(Saving saving, bool stops) {
-  if (!objected()) {
-    const bool section_began = (!planted("cut-through-late-section") && use_locks()) || must_prepare_again_;
-    if (!section_began) co_await call_.cut(saving);
-    if (planted("interval-rises-at-freeze") && saving == Saving::overlapped)
-      context_.begun = {restore_, context_.era.checkpoint + 1};
-    co_await meet(section_began);
-    if (objected()) ++context_.counters.cuts_repeated;
-  }
+  const bool section_began = (!planted("cut-through-late-section") && use_locks()) || must_prepare_again_;
+  if (!section_began) co_await call_.cut(saving);
+  if (planted("interval-rises-at-freeze") && saving == Saving::overlapped)
+    context_.begun = {restore_, context_.era.checkpoint + 1};
+  co_await meet(section_began);
+  if (objected()) ++context_.counters.cuts_repeated;
   if (objected()) co_await cut_between_sections(saving);
   const bool others_write = restored_in_ != context_.attempt;
   if (call_.going() && has_copied_ && !others_write) co_await check_copies();
@@ -206,17 +252,6 @@ Task Checkpoints::check_when_closed() {
 Task Checkpoints::await_check() {
   if (late_check_ == LateCheck::expected) late_check_ = LateCheck::wanted;
   while (late_check_ == LateCheck::wanted) co_await write_back_.pause();
-}
-
-Task Checkpoints::hear_objections(bool& copies) {
-  co_await meet(veto_ != Veto::none || copies_ != Copies::none);
-  if (!objected()) co_return;
-  co_await meet(veto_ != Veto::none);
-  copies = !objected();
-  if (copies) co_return;
-  co_await meet(veto_ == Veto::lock);
-  call_.answer = refusal(objected() ? "no checkpoint was taken: a rank holds a lock" : unprepared);
-  if (veto_ != Veto::none && cause_of_veto_) call_.answer = refusal(*cause_of_veto_);
 }
 
 // A section that a rank's other process has begun must end first: a restore would free its lock, or bring
@@ -289,7 +324,7 @@ Task Checkpoints::commit(std::uint64_t step, Saving saving, Purpose purpose, boo
   // Without the leader this meeting never ends, and the launchers end the ranks where they are.
   while (stops) co_await write_back_.pause();  // NOLINT(*-infinite-loop): until the attempt has ended.
   Tally ours = tally_of(rank_, purpose);
-  ours.objection = context_.changed_block;
+  ours.objections = context_.changed_block ? 1 : 0;
   meetings_.meet(std::move(ours), Lane::background);
   while (meetings_.passed(Lane::background) == nullptr) co_await write_back_.pause();
 }
@@ -298,6 +333,7 @@ Task Checkpoints::commit(std::uint64_t step, Saving saving, Purpose purpose, boo
 // unfinished can finish it.
 Task Checkpoints::restore() {
   pacer_.note_cut();
+  in_memory_.stop();
   job::Submitted changed;
   if (leads()) {
     const job::Event hold = job::HoldBlock{context_.attempt};
@@ -336,26 +372,44 @@ Task Checkpoints::restore() {
   }
   // Even a first restore must free the locks, and void the writes that are still on their way.
   const Call rewind = call::Restore{{number, context_.era.checkpoint, 0, changes}, part_, parts_};
+  if (leads()) search_memory();
   co_await call_.make(rewind);
-  co_await meet();
-  const job::Event conclude = job::ConcludeRestore{context_.attempt};
+  MemoryCheckpoint found;
+  std::vector<Piece> pieces;
+  co_await retrieve(found, pieces);
+  coherence_.frames().changes().clear();
+  // With none that was later, the job has got on by a synced checkpoint just before its failure.
+  const job::Remembered& memory = record_->memory;
+  const bool is_progress =
+      found.id ? found.id != memory.taken_up : memory.in_use && !memory.ahead && record_->stalls <= 1;
+  const job::Event conclude = job::ConcludeRestore{context_.attempt, found};
   if (leads()) co_await change(call_, conclude, changed);
+  if (found.id) co_await overlay(pieces);
   co_await meet(copies_ != Copies::none);
   if (call_.going() && objected()) {
     call_.answer.report = Combined{};
     put_back_by_ = meetings_.reached() + 1;
   }
+  overlays_ = false;
+  last_in_memory_ = found.id;
+  memory_serial_ = 0;
+  noted_at_ = {};
+  pacer_.note_restored(found.unsynced, is_progress);
   users_.ranks_restored(number);
   restore_ = number;
   restored_in_ = context_.attempt;
   context_.changed_block = false;
   if (std::exchange(context_.unannounced, 0) != 0) coherence_.local().retry_stalled();
-  call_.answer.value = step;
+  call_.answer.value = found.id ? found.step : step;
 }
 
-Task Checkpoints::meet(bool objection) {
+Task Checkpoints::meet(std::uint8_t objections) {
   Tally ours = tally_of(rank_, purpose_);
-  ours.objection = objection;
+  ours.objections = objections;
+  return attend(std::move(ours));
+}
+
+Task Checkpoints::attend(Tally ours) {
   meetings_.meet(std::move(ours));
   users_.met_for_checkpoint();
   while (meetings_.passed() == nullptr) co_await call_.pause();

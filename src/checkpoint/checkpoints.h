@@ -8,10 +8,14 @@
 
 namespace fdsm {
 
+struct InMemory;
+struct Piece;
+
 class Checkpoints {
  public:
   /// The parts are only remembered here, so they may be built later.
-  Checkpoints(Context& context, Coherence& coherence, Meetings& meetings, CheckpointUsers& users);
+  Checkpoints(Context& context, Coherence& coherence, Meetings& meetings, CheckpointUsers& users,
+              InMemory& in_memory);
   ~Checkpoints();
   Checkpoints(const Checkpoints&) = delete;
   Checkpoints& operator=(const Checkpoints&) = delete;
@@ -28,7 +32,10 @@ class Checkpoints {
   /// This node's ranks are told the `cause`, if there is one.
   void veto(Veto why, const std::optional<std::string>& cause);
   using Copies = call::Checkpoint::Copies;
-  void note_copies(Copies copies) { next_copies_ = std::max(next_copies_, copies); }
+  void note_call(const call::Checkpoint& made) {
+    next_copies_ = std::max(next_copies_, made.copies);
+    next_must_be_synced_ = next_must_be_synced_ || !made.may_be_in_memory;
+  }
   /// A process that has called the checkpoint may begin a section all the same.
   void note_own_section() { must_prepare_again_ = true; }
   /// All this node's ranks have come, with the same purpose.
@@ -52,6 +59,10 @@ class Checkpoints {
   /// It does, or has stopped their stores since.
   [[nodiscard]] bool holds_ranks_back() const { return call_.phase() >= Phase::draining || put_back_by_; }
 
+  /// Their restore stores a memory checkpoint's pages, so their own stores must wait, though the node is not
+  /// frozen.
+  [[nodiscard]] bool overlays() const { return overlays_; }
+
   [[nodiscard]] Pacer& pacer() { return pacer_; }
   [[nodiscard]] LoneCalls& lone() { return lone_; }
 
@@ -72,8 +83,8 @@ class Checkpoints {
   /// Has them checked whenever the leader has closed the block for its commit.
   Task check_when_closed();
   Task await_check();
-  /// Refuses the call on every node if any has a veto, and tells whether any has copies.
-  Task hear_objections(bool& copies);
+  /// Thaws the node until every rank has answered.
+  Task await_the_late();
   /// Returns once no section is left on any node. Refuses the call on all if one seems to wait for it.
   Task quiesce();
   /// Cuts once no section is left, and none of the callers' own has come after their preparations.
@@ -83,9 +94,28 @@ class Checkpoints {
   Task save(std::uint64_t step, Saving saving, bool stops = false);
   Task commit(std::uint64_t step, Saving saving, Purpose purpose, bool stops);
   Task restore();
-  /// Afterwards, objected() tells whether any node had an objection.
-  Task meet(bool objection = false);
-  [[nodiscard]] bool objected() const { return meetings_.passed()->objection; }
+  /// Afterwards, objected() tells whether any node had an objection, or one of those.
+  Task meet(std::uint8_t objections = 0);
+  [[nodiscard]] bool objected(std::uint8_t which = UINT8_MAX) const {
+    return (meetings_.passed()->objections & which) != 0;
+  }
+  Task attend(Tally ours);
+
+  // memory_level.cpp
+  /// Returns once this node's portion of the last has been copied, or that has `failed`.
+  Task await_consignment(bool& failed);
+  /// With no objection from any node so far. If it has not been `taken`, the node has thawed again.
+  Task take_in_memory(bool& taken);
+  /// Freezes the node, and returns once the block stands still on all. It is `listed` if no page is missed.
+  Task list_changes(bool& listed);
+  void follow_consignment();
+  Task note_in_record(MemoryCheckpoint taken);
+  void tell_of(const char* obstacle);
+  void search_memory();
+  /// Has a meeting. If all nodes have got their pieces of one, they have `found` that.
+  Task retrieve(MemoryCheckpoint& found, std::vector<Piece>& pieces);
+  Task overlay(std::vector<Piece>& pieces);
+
   Task change(Procedure& procedure, const job::Event& event, job::Submitted& result) const;
   [[nodiscard]] Saving way_of_saving() const;
   [[nodiscard]] bool use_locks() const { return users_.use_locks(std::nullopt); }
@@ -96,12 +126,15 @@ class Checkpoints {
   Coherence& coherence_;
   Meetings& meetings_;
   CheckpointUsers& users_;
+  InMemory& in_memory_;
   const std::unique_ptr<job::JobRecord> record_;
   CheckpointParts shared_{context_, coherence_, users_, *record_};
   Pacer pacer_{context_, meetings_};
   LoneCalls lone_{shared_};
   Reopener reopener_{shared_};
 
+  std::vector<std::uint32_t> ranks_;  ///< On this node.
+  std::size_t all_ranks_ = 0;
   std::uint32_t rank_ = 0;  ///< The lowest on this node.
   std::uint32_t part_ = 0;  ///< This node's place among the job's.
   std::uint32_t parts_ = 1;
@@ -113,6 +146,8 @@ class Checkpoints {
   std::optional<std::string> cause_of_veto_;
   Copies copies_ = Copies::none;
   Copies next_copies_ = Copies::none;
+  bool must_be_synced_ = false;
+  bool next_must_be_synced_ = false;
   bool has_copied_ = false;
   bool must_prepare_again_ = false;           ///< A section may have come since.
   int checks_ = 0;                            ///< That a rank was late for.
@@ -123,6 +158,13 @@ class Checkpoints {
   LateCheck late_check_ = LateCheck::none;
   Procedure call_{shared_};        ///< What the ranks wait for.
   Procedure write_back_{shared_};  ///< From the cut to the commit.
+  Procedure noting_{shared_};
+  MemoryId last_in_memory_;  ///< That the ranks have taken or restored.
+  std::uint32_t memory_serial_ = 0;
+  Time memory_cut_at_{};
+  Time noted_at_{};
+  const char* told_obstacle_ = nullptr;
+  bool overlays_ = false;
   Time replicated_at_{};
   bool hastened_ = false;
 };

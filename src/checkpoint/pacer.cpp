@@ -32,6 +32,10 @@ void Pacer::begin(const Membership& membership, bool leads) {
             .cadence = membership.cadence,
             .up_since = context_.now - membership.cadence.uptime,
             .cut_at = context_.now,
+            .synced_at = context_.now,
+            .memory = {.ruled_out = membership.memory_policy == MemoryPolicy::off,
+                       .at_every_step = membership.memory_policy == MemoryPolicy::every_step,
+                       .trusted = membership.cadence.between_failures == Duration{}},
             .polled_at = context_.now,
             .stepped_at = context_.now};
 }
@@ -48,7 +52,7 @@ std::optional<call::Step::Is> Pacer::answer(std::uint32_t rank) {
   Rank& asking = ranks_.at(rank);
   grant(asking);
   if (asking.credits != 0) return call::Step::ordinary;
-  if (wants_one() && !choosing()) {
+  if (state_.memory.at_every_step || (wants_one() && !choosing())) {
     state_.told_at = context_.now;
     asking.numbers_when_due = asking.numbers;
     return call::Step::due;
@@ -72,6 +76,73 @@ void Pacer::note_call() {
 void Pacer::note_cut() {
   ++state_.calls;
   state_.cut_at = context_.now;
+  state_.memory.ranks_left_at = never;
+  if (state_.memory.at_every_step) state_.stepped_at = context_.now;
+}
+
+bool Pacer::time_for_synced() const {
+  const MemoryLevel& memory = state_.memory;
+  const Duration up_for = context_.now - state_.up_since;
+  const bool is_second_level =
+      memory.trusted && !memory.ruled_out && context_.lending() && memory.refusals == 0;
+  const Duration step = std::max(state_.step, context_.now - state_.stepped_at);
+  const Duration gap =
+      std::min(is_second_level ? state_.cadence.gap_beside_memory(up_for) : state_.cadence.gap(up_for),
+               state_.cadence.longest_gap(planted("room-for-one-step") ? Duration{} : step));
+  return context_.now - state_.synced_at >= gap;
+}
+
+// A job whose memory checkpoints keep being refused comes to try one just before each synced one.
+bool Pacer::time_for_memory() const {
+  const MemoryLevel& memory = state_.memory;
+  if (memory.ruled_out || !context_.lending() || memory.ranks_left_at != never) return false;
+  const Duration up_for = context_.now - state_.up_since;
+  // The first ones take longest, since they meet fresh memory. So each gap may only double the time so far.
+  const Duration longest = std::max(Cadence::first_memory_gap, state_.cut_at - memory.restored_at);
+  const Duration by_cost = state_.cadence.memory_gap(memory.cost, up_for);
+  Duration gap = memory.cost == Duration{} ? Cadence::first_memory_gap : std::min(by_cost, longest);
+  if (memory.refusals > 1) {
+    gap = std::min(std::max(gap, 4 * state_.cadence.cost) * (1 << 2 * std::min(memory.refusals - 1, 6)),
+                   state_.cadence.gap(up_for) / 8 * 7);
+  }
+  return context_.now - state_.cut_at >= gap;
+}
+
+bool Pacer::wants_synced() const {
+  return state_.memory.ruled_out || context_.stopping() ||
+         (state_.leads && (state_.synced_is_due || time_for_synced()));
+}
+
+void Pacer::note_synced(bool instead_of_memory) {
+  state_.synced_at = state_.cut_at;
+  state_.synced_is_due = false;
+  state_.memory.refusals += instead_of_memory ? 1 : 0;
+}
+
+void Pacer::note_in_memory() {
+  state_.memory.refusals = 0;
+  state_.memory.ranks_left_at = context_.now;
+  if (planted("memory-counts-as-synced")) state_.synced_at = state_.cut_at;
+}
+
+// Sending takes about a quarter of its time from the ranks' processors.
+void Pacer::note_sent() {
+  MemoryLevel& memory = state_.memory;
+  if (memory.ranks_left_at == never) return;
+  const Time left_at = std::exchange(memory.ranks_left_at, never);
+  const Duration took = state_.preparing + left_at - state_.cut_at + (context_.now - left_at) / 4;
+  memory.cost = Cadence::blend(memory.cost, std::max(took, 2 * Cadence::no_time));
+}
+
+void Pacer::note_restored(Duration unsynced, bool have_served) {
+  state_.synced_at = state_.cut_at - (planted("unsynced-work-forgotten") ? Duration{} : unsynced);
+  state_.memory.trusted = state_.memory.trusted || have_served;
+  state_.memory.cost = {};
+  state_.memory.restored_at = state_.cut_at;
+}
+
+std::optional<Duration> Pacer::uptime_by_memory() const {
+  return state_.memory.trusted ? std::optional{context_.now - state_.up_since} : std::nullopt;
 }
 
 std::optional<Cadence> Pacer::note_saved() {
@@ -83,6 +154,7 @@ std::optional<Cadence> Pacer::note_saved() {
 }
 
 std::uint64_t Pacer::limit() const {
+  if (state_.memory.at_every_step) return 0;
   if (choosing()) return planted("credits-while-choosing") ? state_.horizon : 0;
   if (state_.stopping && !wants_one()) return 0;
   return wants_one() ? state_.last_ordinary.value_or(0)
@@ -107,7 +179,7 @@ void Pacer::grant(Rank& rank) {
 }
 
 bool Pacer::advance(bool under_way) {
-  if (!state_.started || context_.attempt <= context_.era.ended) return false;
+  if (!state_.started || state_.memory.at_every_step || context_.attempt <= context_.era.ended) return false;
   if (context_.stopping() && !std::exchange(state_.stopping, true)) {
     for (auto& [number, rank] : ranks_) {
       take_back(rank);
@@ -142,16 +214,15 @@ bool Pacer::vote(bool under_way) {
       slowest > state_.own_slowest || slowest >= state_.horizon || (state_.stopping && !wants_one());
   if (!has_news && !choosing() && since_last_poll < state_.cadence.slack() / 2) return false;
 
-  const Duration step = std::max(state_.step, context_.now - state_.stepped_at);
-  const Duration gap = std::min(state_.cadence.gap(context_.now - state_.up_since),
-                                state_.cadence.longest_gap(planted("room-for-one-step") ? Duration{} : step));
-  const bool time_is_up = !under_way && context_.now - state_.cut_at >= gap;
+  if (!under_way && time_for_synced()) state_.synced_is_due = true;
+  const bool time_is_up = !under_way && (state_.synced_is_due || time_for_memory());
   const bool gap_is_over = state_.leads && !wants_one() && !choosing() &&
                            (time_is_up || (!planted("stop-waits-for-the-gap") && state_.stopping));
   const Vote ours{.behind = -static_cast<std::int64_t>(slowest),
                   .ahead = static_cast<std::int64_t>(fastest),
                   .since_last_poll = since_last_poll.count(),
-                  .wanted = gap_is_over ? static_cast<std::int64_t>(state_.calls + 1) : 0};
+                  .wanted = gap_is_over ? static_cast<std::int64_t>(state_.calls + 1) : 0,
+                  .memory_ruled_out = state_.memory.ruled_out ? 1 : 0};
   const Purpose highest{.kind = Purpose::Kind::allreduce,
                         .element = Element::int64,
                         .reduction = Reduction::max,
@@ -168,6 +239,7 @@ void Pacer::count(const Tally& whole) {
   for (const Partial& partial : whole.partials)
     std::copy_n(partial.values.begin(), std::min(partial.values.size(), bytes.size()), bytes.begin());
   const auto all = std::bit_cast<Vote>(bytes);
+  if (all.memory_ruled_out != 0) rule_out_memory();
   if (choosing()) {
     state_.last_ordinary = planted("slowest-step-chosen") ? -all.behind : all.ahead;
     ++context_.counters.steps_chosen;

@@ -21,6 +21,8 @@ class Pacer {
 
   /// The process has no credit for its rank's next step.
   void ask(std::uint32_t rank, ProcessId process);
+  /// For the rest of the attempt, all its checkpoints are synced ones.
+  void rule_out_memory() { state_.memory.ruled_out = true; }
   /// Empty while it must wait. If the step is ordinary, the process has credits.
   [[nodiscard]] std::optional<call::Step::Is> answer(std::uint32_t rank);
   void forget(ProcessId process);
@@ -34,6 +36,19 @@ class Pacer {
   /// They have then taken so long to copy their private state.
   void note_copying(Duration time) { state_.preparing += time; }
   void note_cut();
+  /// For one that is about to be cut. Only the node that leads knows whether it is time for that.
+  [[nodiscard]] bool wants_synced() const;
+  /// What has come of the cut: a synced one, which the pacer may not have wanted, or one in memory.
+  void note_synced(bool instead_of_memory);
+  void note_in_memory();
+  /// This node's portion is no longer on its way to its holders.
+  void note_sent();
+  /// At the end of a restore. Memory checkpoints `have_served` unless the failure has undone one.
+  void note_restored(Duration unsynced, bool have_served);
+  /// The work between the last synced checkpoint and the last cut.
+  [[nodiscard]] Duration unsynced() const { return state_.cut_at - state_.synced_at; }
+  /// As in job::NoteMemoryCheckpoint.
+  [[nodiscard]] std::optional<Duration> uptime_by_memory() const;
   /// What the job record is to keep, if the job calls fdsm_step.
   [[nodiscard]] std::optional<Cadence> note_saved();
 
@@ -54,6 +69,16 @@ class Pacer {
     std::int64_t ahead = 0;
     std::int64_t since_last_poll = 0;
     std::int64_t wanted = 0;  ///< Which of the attempt's checkpoints, if the gap is over.
+    std::int64_t memory_ruled_out = 0;
+  };
+  struct MemoryLevel {
+    bool ruled_out = false;
+    bool at_every_step = false;
+    bool trusted = false;        ///< No failure has come, or the last has been made good from memory.
+    Duration cost{};             ///< Zero until the attempt has taken one.
+    Time ranks_left_at = never;  ///< While the last is being sent.
+    Time restored_at{};
+    int refusals = 0;  ///< In a row.
   };
   struct State {
     bool started = false;
@@ -63,6 +88,9 @@ class Pacer {
     Cadence cadence;
     Time up_since{};
     Time cut_at{};
+    Time synced_at{};  ///< Earlier by the work that a restore has taken from memory.
+    bool synced_is_due = false;
+    MemoryLevel memory;
     Time told_at = never;  ///< When a rank last heard that a checkpoint is due.
     Duration preparing{};
     std::uint64_t calls = 0;  ///< Checkpoints and restores so far.
@@ -83,6 +111,8 @@ class Pacer {
   /// No other checkpoint has taken the wanted one's place.
   [[nodiscard]] bool wants_one() const { return state_.calls < state_.wanted; }
   [[nodiscard]] bool choosing() const { return state_.wanted != 0 && !state_.last_ordinary; }
+  [[nodiscard]] bool time_for_synced() const;
+  [[nodiscard]] bool time_for_memory() const;
   [[nodiscard]] std::uint64_t limit() const;
   [[nodiscard]] Duration period() const;
   void take_back(Rank& rank);

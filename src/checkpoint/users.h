@@ -34,6 +34,11 @@ class CheckpointUsers : public OwnCalls {
   /// The node has gone to a meeting on its ranks' behalf, and lets them store again.
   virtual void met_for_checkpoint() = 0;
   virtual void thawed() = 0;
+  /// Each of the ranks' processes waits in a checkpoint, and runs nothing else. Once that changes on a frozen
+  /// node, its pages are protected before any can store.
+  [[nodiscard]] virtual bool ranks_rest() const = 0;
+  /// Checkpoints::overlays() has become true.
+  virtual void hold_ranks_stores() = 0;
   /// Some lock has been put off.
   [[nodiscard]] virtual bool sections_wait() const = 0;
   /// So has a write, until the block is no longer `watched`.

@@ -190,6 +190,7 @@ JobView::Value JobView::json() const {
           {"step", step},
           {"steps_per_second", rate},
           {"checkpoint", checkpoint()},
+          {"step_in_memory", value_if(record.memory.ahead, record.memory.step)},
           {"restart_count", std::max(record.attempts, 1U) -
                                 (record.state == job::State::starting && record.attempts != 0 ? 0 : 1)},
           {"restarts", restarts},
@@ -247,6 +248,8 @@ void print_job_view(const nlohmann::ordered_json& view) {
                                        saved["age_seconds"].is_null()
                                            ? "of unknown age"
                                            : age_in_words(saved["age_seconds"].get<double>()) + " ago"));
+  if (!view["step_in_memory"].is_null())
+    line("in memory", "step " + cell_text(view["step_in_memory"]) + ", or a later one");
   line("restarts", cell_text(view["restart_count"]));
   for (const auto& restart : view["restarts"]) {
     line("", fmt::format("{}: {} step {}: {}", cell_text(restart["number"]),

@@ -83,6 +83,17 @@ void add_run_options(CLI::App& command, const std::shared_ptr<launch::RunOptions
       ->transform(without_leading_zeros)
       ->type_name("N")
       ->check(CLI::Range(0, INT32_MAX).description(""));
+  static const std::map<std::string, MemoryPolicy> policies{
+      {"paced", MemoryPolicy::paced}, {"every-step", MemoryPolicy::every_step}, {"off", MemoryPolicy::off}};
+  command
+      .add_option_function<std::string>(
+          "--memory-checkpoints",
+          [&order](const std::string& name) { order.memory_policy = policies.at(name); },
+          "When fdsm_step takes a checkpoint in other hosts' memory: paced (the default), every-step or off")
+      ->type_name("WHEN")
+      ->check([](const std::string& name) {
+        return policies.contains(name) ? "" : "give paced, every-step or off";
+      });
   command.add_flag("--no-node-restart", options->keep_nodes_down,
                    "A node that dies stays down, and its rank moves to another");
   add_duration(command, "--wait-for-hosts", options->limits.wait_for_hosts,

@@ -4,6 +4,7 @@
 // the checkpoint, and no rank leaves a restore before all have theirs back.
 #include "arrays/connected.h"
 #include "client/attachment.h"
+#include "client/guard/solitude.h"
 #include "client/guard/vouching.h"
 #include "client/open_call.h"
 #include "client/output/flushing.h"
@@ -51,6 +52,7 @@ int by_itself(Attachment& self, Body body) {
 
 Answer ask_node(Attachment& self, call::Checkpoint made) {
   made.process = process_name();
+  made.at_rest = (made.may_be_in_memory || made.purpose.kind == Purpose::Kind::restore) && only_caller_runs();
   if (self.place->in_job && job::used_refused_input())
     end_process("it has read an input that its launcher refuses");
   const std::uint64_t abandoned = Caller::abandoned();
@@ -130,7 +132,8 @@ int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {
     const call::Checkpoint made{.purpose = call.purpose,
                                 .occasion = occasion,
                                 .copies = copies_of(call),
-                                .has_functions = has_unrepeatable_functions()};
+                                .has_functions = has_unrepeatable_functions(),
+                                .may_be_in_memory = occasion == Occasion::step && Steps::may_be_in_memory()};
     return see_out(self, call, call.all_have_come ? answer_node(self, made) : ask_node(self, made));
   });
   const bool stays_open = code == FDSM_UNKNOWN || (code == FDSM_UNAVAILABLE && call.begun);

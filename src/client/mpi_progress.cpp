@@ -24,6 +24,8 @@ std::optional<MpiLibrary> find_mpi() {
 
 }  // namespace
 
+bool may_have_mpi() { return fork_depth() != 0 || find_mpi().has_value(); }
+
 bool mpi_may_have_windows() {
   const std::optional<MpiLibrary> mpi = fork_depth() == 0 ? find_mpi() : std::nullopt;
   if (!mpi) return true;

@@ -125,6 +125,8 @@ int fdsm_keep_files(fdsm_t* dsm, const char* prefix) {
   return with_attachment(dsm, [&](Attachment& self) -> int {
     if (prefix == nullptr) return given_null("fdsm_keep_files");
     if (self.link->inherited()) return raw(Caller{*self.link, {}}.standing());
+    // A prefix keeps its copies only for the synced checkpoints that a restore may ask for.
+    Steps::rule_out_memory();
     auto files = KeptPrefix::at(prefix);
     return files ? self.private_state.keep_file(self, std::move(*files)) : arrays::report(files.error());
   });

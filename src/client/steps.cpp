@@ -44,8 +44,11 @@ int Steps::decide(Attachment& self, std::uint64_t step, Asker asker, bool& due) 
   if (const int code = repeats ? FDSM_OK : OpenCall::check_none(self); code != FDSM_OK) return code;
   show_step(self, step);
   due = false;
+  // It may prepare only for the steps that were due, and count on their being saved.
+  if (asker == Asker::program) rule_out_memory();
   if (const auto rehearsed = rehearsal::is_due(self, step)) {
     rehearsal::fail_once(self);
+    rule_out_memory();
     due = *rehearsed;
     return FDSM_OK;
   }
@@ -75,7 +78,7 @@ int Steps::ask_node(Attachment& self, std::uint64_t step) {
       if (met.outcome != Outcome::ok) return raw(met.outcome);
     }
     stage_ = Stage::undecided;
-    const Answer answer = self.link->call(call::Step{});
+    const Answer answer = self.link->call(call::Step{may_be_in_memory()});
     if (answer.outcome != Outcome::ok) return raw(answer.outcome);
     if (answer.value == call::Step::first) stage_ = Stage::meeting;
     if (answer.value == call::Step::due) stage_ = Stage::due;

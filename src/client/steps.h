@@ -22,6 +22,9 @@ class Steps {
   /// Each call counts as a step, since numbers may repeat. But fdsm_step keeps to what the program was told,
   /// which may not have prepared. Returns a code of the C API.
   [[nodiscard]] int decide(Attachment& self, std::uint64_t step, Asker asker, bool& due);
+  /// For the rest of the process's life, and through any handle.
+  static void rule_out_memory() { memory_ruled_out_ = true; }
+  [[nodiscard]] static bool may_be_in_memory() { return !memory_ruled_out_; }
   /// After any that has succeeded.
   void note_checkpoint(Time began);
   /// Of fdsm_step. Few programs look at its code, so one that keeps going on after refusals is ended.
@@ -36,6 +39,7 @@ class Steps {
   Stage stage_ = Stage::undecided;
   std::uint64_t step_ = 0;
   std::optional<std::uint64_t> told_ordinary_;
+  static inline std::atomic<bool> memory_ruled_out_{false};
   std::atomic<std::uint64_t> refusals_{0};  ///< Since the last checkpoint.
 
   // Outside a job. Nothing records such a process's failures, so its first step is due.

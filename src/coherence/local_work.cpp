@@ -220,6 +220,7 @@ msg::Request LocalWork::send_bundle(Page& page, const Tenancy& tenancy) {
                        .serial = bundle.number,
                        .arrangement = bundle.arrangement()};
   if (context_.layout.in_block(page.id)) request.interval = context_.interval(tenancy.view);
+  frames_.changes().note_operation(page.id, request.interval);
   request.operations.reserve(bundle.operations.size());
   for (const PendingOperation& pending : bundle.operations) {
     if (pending.last_form == 0) request.operations.push_back(pending.operation);

@@ -74,7 +74,7 @@ bool Meetings::others_have_come(Lane lane) const {
 bool Meetings::others_object(Lane lane) const {
   const Series& own = series(lane);
   return std::ranges::any_of(own.arrivals.at((own.passed + 1) % 2), [&](const auto& entry) {
-    return has_arrived(own, entry.first) && entry.second.tally.objection;
+    return has_arrived(own, entry.first) && entry.second.tally.objections != 0;
   });
 }
 

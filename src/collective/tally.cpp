@@ -56,7 +56,7 @@ void merge(Tally& into, Tally other, std::uint32_t ranks) {
   }
   into.addresses.insert(into.addresses.end(), other.addresses.begin(), other.addresses.end());
   merge_voices(into, other);
-  into.objection = into.objection || other.objection;
+  into.objections |= other.objections;
   std::vector<Partial>& partials = into.partials;
   if (!into.agreed()) return partials.clear();
   if (other.partials.empty()) return;

@@ -7,6 +7,7 @@
 
 #include "core/cadence.h"
 #include "core/layout.h"
+#include "core/memory_checkpoint.h"
 #include "core/page_run.h"
 #include "core/purpose.h"
 #include "core/types.h"
@@ -21,6 +22,7 @@ struct Membership {
   /// No checkpoint could undo the attempt's first change to the block, so the job record must hear of it.
   bool announces_changes = false;
   Cadence cadence{};
+  MemoryPolicy memory_policy{};
 };
 
 /// The numbers of the job record's last attempt, checkpoint and restore.
@@ -145,10 +147,12 @@ struct Checkpoint {
   bool anew = false;       ///< Outside a job, it must not be taken for the repeat of one that was given up.
   Occasion occasion = Occasion::call;
   Copies copies = Copies::none;
-  std::uint64_t process = 0;   ///< As in Keeps.
-  std::uint32_t checks = 0;    ///< So far. Outside a job, each is given twice the time of the one before.
-  bool has_functions = false;  ///< They run only once, so no section of the process may come after them.
-  bool way_back = false;       ///< As in job::Commit.
+  std::uint64_t process = 0;      ///< As in Keeps.
+  std::uint32_t checks = 0;       ///< So far. Outside a job, each is given twice the time of the one before.
+  bool has_functions = false;     ///< They run only once, so no section of the process may come after them.
+  bool way_back = false;          ///< As in job::Commit.
+  bool may_be_in_memory = false;  ///< The program has not been told that this step takes a checkpoint.
+  bool at_rest = false;           ///< No code of the program's runs in this process until the call is over.
 };
 /// For a rank that has no credit for its next step: see Pacer. Answers with what that step is.
 struct Step {
@@ -158,6 +162,7 @@ struct Step {
     due,       ///< So is each later one, until the ranks take a checkpoint.
     first,     ///< It must meet the others, which shows that all take steps, and ask again.
   };
+  bool may_be_in_memory = false;  ///< As in Checkpoint, for all steps so far.
 };
 /// Answers once the checkpoint that this node's ranks started last is committed.
 struct AwaitCommit {

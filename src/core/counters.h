@@ -79,6 +79,12 @@ namespace fdsm {
   X(fences, "Processes fenced")                                                                    \
   X(locks_broken, "Locks that its processes have taken from dead holders")                         \
   X(steps_chosen, "Steps that were chosen for a checkpoint of fdsm_step")                          \
+  X(memory_checkpoints, "Those of them that were taken in memory")                                 \
+  X(memory_refusals, "Those that were meant to be, and were synced instead")                       \
+  X(memory_pages, "Pages packed for memory checkpoints")                                           \
+  X(memory_strays, "Those of them that had to be fetched first")                                   \
+  X(memory_closings, "Memory checkpoints that protected pages, since other threads might store")   \
+  X(memory_pages_restored, "Pages that restores have taken from memory checkpoints")               \
   X(cuts_repeated, "Checkpoints that were cut again, since a section had just begun")              \
   X(barriers, "Barriers passed")                                                                   \
   X(board_meetings, "Those of them that ranks held among themselves, counted for each rank")       \
@@ -113,6 +119,7 @@ namespace fdsm {
   X(dirty_pages, "Pages with unsaved stores now")                                                  \
   X(debts, "Versions that this node has yet to save now")                                          \
   X(snapshots, "Memory, in pages, that now holds the last checkpoint's bytes")                     \
+  X(memory_held, "Memory, in pages, that now holds memory checkpoints")                            \
   X(tenancies, "Shards in use now")
 
 struct Counters {

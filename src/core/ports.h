@@ -99,6 +99,8 @@ class Memory {
   static constexpr Duration unmapping_look = std::chrono::microseconds{100};
   /// Changes a held page that is not writable. Loads that race with this see all of the change or none.
   virtual void update(PageId page, const SharedBytes& bytes) = 0;
+  /// Stores to all of a writable page, as a program would.
+  virtual void overwrite(PageId page, const PageBytes& bytes) = 0;
   /// A held page's bytes. Stores may race with the reader if the page is writable.
   [[nodiscard]] virtual const PageBytes& bytes(PageId page) = 0;
   /// How many threads of this machine can run at once.

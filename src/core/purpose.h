@@ -106,7 +106,7 @@ struct Tally {
   Voice dissent;  ///< The lowest with another purpose, or else the first again.
   /// In the order of the ranks. Once all have agreed there is one, unless the meeting carries no values.
   std::vector<Partial> partials;
-  bool objection = false;  ///< Of any node, to the next stage of a checkpoint.
+  std::uint8_t objections = 0;  ///< Of any node, to the next stage of a checkpoint. Each bit is one.
   std::vector<RankAddress> addresses;
   // These three are as the lowest rank and its node give them.
   Shape next_shape{};

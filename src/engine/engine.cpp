@@ -7,6 +7,7 @@
 #include "core/messages/runs.h"
 #include "core/overloaded.h"
 #include "core/planted.h"
+#include "in_memory/in_memory.h"
 #include "keeping/steward.h"
 #include "prefetch/prefetcher.h"
 
@@ -50,7 +51,8 @@ struct Engine::Parts {
   std::unique_ptr<Advisor> advisor;
   Processes processes{context,   coherence,   exchange,    *advisor,     locks,   meetings,  roll_call,
                       inquiries, stocktaking, checkpoints, recollection, flushes, tenancies, urges};
-  Checkpoints checkpoints{context, coherence, meetings, processes};
+  InMemory in_memory{context, links, tenancies, coherence};
+  Checkpoints checkpoints{context, coherence, meetings, processes, in_memory};
   Coherence coherence{context, links, tenancies, saver, keeper, processes};
   Exchange exchange{context, coherence};
   LockTables lock_tables{context, links, tenancies, saver, keeper};
@@ -102,7 +104,8 @@ struct Engine::Parts {
       (hand(parts), ...);
     };
     offer(coherence, exchange, keeper, steward, tenancies, saver, locks, lock_tables, meetings, roll_call,
-          inquiries, stocktaking, flushes, recollection, finder, links);
+          inquiries, stocktaking, flushes, recollection, finder, links, in_memory.depot,
+          in_memory.consignment, in_memory.search, in_memory.retrieval);
   }
   void dispatch(Peer from, const msg::Save& save) {
     if (!keeper.on(from, save)) return;
@@ -175,6 +178,7 @@ struct Engine::Parts {
     stocktaking.tick();
     recollection.tick();
     flushes.tick();
+    in_memory.tick();
     finder.tick();
     for (const ShardId shard : finder.take_ended()) {
       processes.shard_ended(shard, finder.may_be_lost(shard));

@@ -83,8 +83,8 @@ Tried<> Participant::enter(const std::optional<Ticket>& ticket) {
   ranks_ = record->ranks;
   lineage_ = record->lineage;
   loads_copy_ = record->filling != 0;
-  const Outcome joined = connection_.join(
-      {ticket->attempt, ticket->rank, std::move(nodes), record->awaits_change(), record->cadence});
+  const Outcome joined = connection_.join({ticket->attempt, ticket->rank, std::move(nodes),
+                                           record->awaits_change(), record->cadence, record->memory_policy});
   if (joined == Outcome::fenced || joined == Outcome::unavailable) end_rank(*ticket);
   return checked(joined);
 }

@@ -320,7 +320,8 @@ job::BeginRun run_start(const JobRecord& record, const Order& order, const Clust
           .usable = usable,
           .fresh = erases(record, order),
           .strict = order.strict,
-          .max_lost = order.max_lost};
+          .max_lost = order.max_lost,
+          .memory_policy = order.most_stalls != 0 ? order.memory_policy : MemoryPolicy::off};
 }
 
 bool has_same_hosts(const JobRecord& record, const ClusterConfig& config) {

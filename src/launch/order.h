@@ -59,6 +59,7 @@ struct Order {
   std::shared_ptr<bool> has_started_ranks = std::make_shared<bool>();
   std::uint32_t most_stalls = 10;
   Duration max_lost = Cadence{}.max_lost;
+  MemoryPolicy memory_policy{};
   StopOptions stop;
   /// Called whenever this host has read the record of its run.
   std::function<void(const job::JobRecord&)> on_record = [](const job::JobRecord&) {};

@@ -21,7 +21,9 @@ void RestartCost::follow(const Context& context) {
   if (attempt_ <= context.era.ended || context.era.exclusive % 2 == 0) return;
   if (restored_at_ == never && context.lending()) saved_at_ = restored_at_ = now;
   const Duration start = restored_at_ != never ? restored_at_ - joined_at_ : Duration{};
-  stake_ = {attempt_, now - saved_at_ + start};
+  stake_ = {
+      attempt_,
+      now - std::max(saved_at_, planted("patience-ignores-memory") ? Time{} : context.in_memory_at) + start};
 }
 
 Duration JobPatience::beyond_lease(const Context& context, Time since, Time urged_until) const {

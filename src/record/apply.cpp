@@ -75,6 +75,7 @@ void note_checkpoint(JobRecord& record, std::uint64_t step, bool lent) {
   if (record.has_checkpoint && record.filling == 0 && step <= record.step)
     record.steps_before += record.step - step + 1;
   record.step = step;
+  record.memory.ahead = false;
   record.has_checkpoint = true;
 }
 
@@ -131,6 +132,7 @@ void end_run(JobRecord& record, State state, int status, std::string_view why) {
   record.move = Stop::none;
   record.status = static_cast<std::uint8_t>(status);
   record.reason.set(why);
+  if (!planted("memory-outlasts-its-run")) record.memory = {};
   set_exclusive(record, false);
 }
 
@@ -230,6 +232,8 @@ Verdict on(JobRecord& record, const BeginRun& event) {
   record.strict = event.strict;
   record.unlaunched = event.unlaunched;
   record.cadence.max_lost = event.max_lost;
+  // Only a later attempt of this run could use them.
+  record.memory_policy = event.unlaunched ? MemoryPolicy::off : event.memory_policy;
   record.attempts = record.stalls = 0;
   record.begun = record.after_loss = false;
   record.drained = record.slow = {};
@@ -564,6 +568,19 @@ Verdict on(JobRecord& record, const ConcludeRestore& event) {
   record.rewinding = false;
   settle(record);
   if (!record.strict) record.lender = record.attempt;
+  const MemoryId taken_up = event.taken_up.id;
+  record.memory = {record.restore, taken_up, record.memory.in_use, bool{taken_up}, event.taken_up.step};
+  if (taken_up && !record.restarts.empty()) record.restarts.back().step = event.taken_up.step;
+  return accepted;
+}
+
+Verdict on(JobRecord& record, const NoteMemoryCheckpoint& event) {
+  if (!has_block(record, event.attempt) || event.taken.id.restore != record.restore ||
+      event.taken.base != record.checkpoint)
+    return overtaken;
+  record.memory.in_use = record.memory.ahead = true;
+  record.memory.step = event.taken.step;
+  if (event.uptime) std::tie(record.stalls, record.cadence.uptime) = std::pair{0U, *event.uptime};
   return accepted;
 }
 

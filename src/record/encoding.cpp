@@ -42,6 +42,8 @@ void for_each_field(Record& r, Visit&& visit) {
   all(r.run_id, r.job_id, r.stopper, r.blame, r.fewest_hosts, r.resumed);
   all(r.stake.kind, r.stake.command_digest, r.stake.guarded);
   all(r.build.processor, r.build_noted_in, r.sockets);
+  all(r.memory_policy, r.memory.line, r.memory.taken_up.restore, r.memory.taken_up.serial, r.memory.in_use,
+      r.memory.ahead, r.memory.step);
 }
 
 /// A bit a node, without the zero bytes at the end.

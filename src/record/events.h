@@ -30,6 +30,7 @@ struct BeginRun {
   bool strict = false;
   bool unlaunched = false;
   Duration max_lost = Cadence{}.max_lost;
+  MemoryPolicy memory_policy{};
 };
 
 /// Others may not write until the run has begun its job or ended, so that it can make sure that it undoes
@@ -219,6 +220,14 @@ struct OrderRestore {
 };
 struct ConcludeRestore {
   std::uint32_t attempt = 0;
+  MemoryCheckpoint taken_up{};  ///< If it has a name, the ranks go on from it.
+};
+/// The ranks have taken it. Only some are noted.
+struct NoteMemoryCheckpoint {
+  std::uint32_t attempt = 0;
+  MemoryCheckpoint taken;
+  /// As in Cadence, if such checkpoints have served the job so far. This one then counts as progress.
+  std::optional<Duration> uptime{};
 };
 
 // From any node. Attempt zero is a process outside any job, which is refused while one runs.
@@ -318,7 +327,7 @@ struct Event : std::variant<BeginRun, BeginJob, FallBack, BeginAttempt, LoseAtte
                             NoteInput, NoteUnattached, NoteBuild, ShunHosts, NoteChange, NoteMove, HoldBlock,
                             OrderRestore, ConcludeRestore, CloseBlock, ReopenBlock, Commit, OrderLoneRestore,
                             Rewound, AcceptLoss, PinCheckpoint, PinForArchive, Unpin, FenceLoader, BeginLoad,
-                            CancelLoad, NoteNames, UndoLoad, ReserveBlock> {
+                            CancelLoad, NoteNames, UndoLoad, ReserveBlock, NoteMemoryCheckpoint> {
   using variant::variant;
 };
 

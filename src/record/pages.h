@@ -13,6 +13,8 @@ inline constexpr std::uint64_t erasures_page = 58;
 inline constexpr std::uint64_t objection_page = 59;
 inline constexpr std::uint64_t archive_task_page = 60;
 inline constexpr std::uint64_t archive_reports_page = 61;
+/// This and the names say where arrays' cells are.
+inline constexpr std::uint64_t first_arrays_page = 63;
 /// For the ranks of `fdsm join` from 8,192 on.
 inline constexpr std::uint64_t first_further_roll_page = 448;
 

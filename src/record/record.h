@@ -154,6 +154,18 @@ struct Leg {
 };
 inline constexpr std::size_t most_legs = 64;
 
+/// The run's memory checkpoints. The first two say which ones a restore may use, and the rest is only news.
+struct Remembered {
+  std::uint32_t line = 0;  ///< The last restore that ranks may have gone on from.
+  MemoryId taken_up;       ///< By that.
+  bool in_use = false;
+  bool ahead = false;  ///< One of this step is later than the synced checkpoint.
+  std::uint64_t step = 0;
+
+  /// Any other is from work that a restore has given up.
+  [[nodiscard]] bool allows(MemoryId id) const { return id.restore == line || id == taken_up; }
+};
+
 /// Of a run's last restarts.
 inline constexpr std::size_t most_restarts_kept = 16;
 /// Of consecutive nodes, in JobRecord::drained and in `slow`. More would not fit in the page.
@@ -211,6 +223,8 @@ struct JobRecord {
   NodeSet slow;                  ///< These only if other nodes would be more crowded.
   Text<252> reason;              ///< Why the last attempt ended, or this one is to stop.
   std::vector<Restart> restarts;
+  MemoryPolicy memory_policy{};
+  Remembered memory;
 
   // The job.
   LastJob last_job;

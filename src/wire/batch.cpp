@@ -42,9 +42,13 @@ struct BatchRules {
 void encode_batch(const Batch& batch, Buffer& out) { encode(batch, out); }
 
 bool is_packed_already(const Batch& batch) {
-  const auto is_save = [](const Message& message) { return std::holds_alternative<msg::Save>(message); };
+  const auto is_save = [](const Message& message) {
+    return std::holds_alternative<msg::Save>(message) || std::holds_alternative<msg::Deposit>(message) ||
+           std::holds_alternative<msg::Withdrawn>(message);
+  };
   const auto is_plain = [&](const Message& message) {
-    return !is_save(message) && !std::holds_alternative<msg::Saved>(message);
+    return !is_save(message) && !std::holds_alternative<msg::Saved>(message) &&
+           !std::holds_alternative<msg::Deposited>(message);
   };
   return batch.numbered.empty() && std::ranges::any_of(batch.casual, is_save) &&
          std::ranges::none_of(batch.casual, is_plain);

@@ -106,6 +106,7 @@ class Steps(UserTest):
         slow = "import fdsm, time; block = fdsm.attach(); block.restore()\n"
         slow += "while not block.checkpoint_due(1): pass\ntime.sleep(1.5); block.checkpoint(1)"
         run(*command, "--max-lost", "100ms", "--", sys.executable, "-c", slow)
+        command += "--memory-checkpoints", "off"
         with Background(*command, "--resume", "--", sys.executable, "-c", code) as job:
             job.await_line("which exited, while all others wait: rank 0 in fdsm_step, rank 2 in fdsm_wait_at")
 

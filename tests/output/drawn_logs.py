@@ -17,16 +17,19 @@ ROTATIONS = *BY_RENAME, "compressed", "shifted and compressed", "copied and trun
 
 
 def draw(seed, kind):
-    """`kind` is any, hosts (several ranks and no stop), or single (rotated, and kept by fdsm_keep_file)."""
+    """`kind` is any, memory, hosts (several ranks, no stop), or single (rotated, kept by fdsm_keep_file)."""
     random = Random(f"{kind} {seed}")
     pick, chance = random.choice, lambda share: random.random() < share
     plan = SimpleNamespace(ranks=pick((2, 3) if kind == "hosts" else (1, 1, 2, 3)), logs=[])
     plan.steps, plan.kills = random.randint(6, 14), pick((1, 2, 4))
-    plan.cuts_power = kind == "any" and chance(0.4)
+    may_end = kind in ("any", "memory")
+    plan.cuts_power = may_end and chance(0.4)
     plan.due = {step for step in range(1, plan.steps) if chance(0.45)} | {plan.steps}
-    plan.stops = [step for step in sorted(plan.due - {plan.steps}) if kind == "any" and chance(0.2)]
+    plan.stops = [step for step in sorted(plan.due - {plan.steps}) if may_end and chance(0.2)]
     for index in range(pick((1, 1, 2))):
         log = SimpleNamespace(style=pick((None, *(BY_RENAME if kind == "single" else ROTATIONS))))
+        if kind == "memory" and chance(0.8):  # A prefix rules memory checkpoints out.
+            log.style = None
         log.folder = pick(("", f"out{index}/"))
         log.path = f"{log.folder}run{index}.log"
         log.is_prefix = (bool(log.style) or chance(0.3)) and kind != "single"
@@ -204,13 +207,18 @@ def main(seed, kind):
     random = Random(f"{seed} {kills}")
     is_victim = kills < plan.kills and random.randrange(plan.ranks) == block.rank
     faults.kill_after(random.randint(1, random.choice((10, 40, 150))) if is_victim else 0, kills)
+    fails = kind == "memory" and plan.cuts_power and kills == 1 and not os.path.exists("../failed")
     for step in run(plan, Path(), block.rank, block, faults.tick):
         faults.tick()
         if step in plan.stops and block.rank == 0:
             subprocess.run([os.environ["FDSM_COMMAND"], "stop", "--dir", "../c"], check=True)
         block.barrier()
         if step in plan.due:
-            block.checkpoint_start(step)
+            block.step(step) if kind == "memory" else block.checkpoint_start(step)
+            if fails:
+                block.barrier()
+                block.rank or Path("../failed").touch()
+                os._exit(1)  # So the next run goes further back than this attempt has.
     block.close()
 
 

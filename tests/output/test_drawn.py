@@ -47,6 +47,8 @@ class Plays(ModelTest):
         rank = f"LD_PRELOAD={self.faults}", f"FDSM_COMMAND={FDSM}"
         rank += sys.executable, "-B", HERE / "drawn_logs.py"
         options = "--continue", "--no-bind", "--max-restarts", 0 if plan.cuts_power else 9
+        if kind == "memory":
+            options = *options[:-1], 9, "--memory-checkpoints", "every-step"
         launchers = [("--dir", "../c")]
         if kind == "hosts":
             (self.top / "hosts").write_text(f"{self.subnet}[1-3]\n")
@@ -66,6 +68,7 @@ class Plays(ModelTest):
         expected = drawn_logs.unbroken(plan, self.top / "unbroken")
         drawn_logs.leave_old_text(plan, work), self.sync_all()
         stops, story, status = set(plan.stops), f"SEEDS={seed}-{seed}, {kind}: {plan}\n", 1
+        has_failed = False
         while status != 0:
             kills = len(os.listdir(self.top / "kills"))
             status, output = self.launch(plan, seed, kind)
@@ -73,7 +76,9 @@ class Plays(ModelTest):
             if kind == "single" and status == 1 and "fdsm let-go" in output:
                 return self.counts.update(["refused"])
             kills = len(os.listdir(self.top / "kills")) - kills
-            self.assertTrue(status in (0, 75) or kills, story)
+            has_failed, had_failed = (self.top / "failed").exists(), has_failed
+            self.assertTrue(status in (0, 75) or kills or has_failed > had_failed, story)
+            self.counts["from memory"] += output.count("which was in memory")
             self.counts["kills"] += kills
             if status != 0 and plan.cuts_power:
                 self.cut_power()
@@ -97,6 +102,10 @@ class Drawn(Plays):
 
     def test_on_one_host(self):
         self.sweep("any", "1-25")
+
+    def test_with_checkpoints_in_memory(self):
+        self.sweep("memory", "1-25")
+        self.assertGreater(self.counts["from memory"], 0)
 
     def test_on_three_hosts(self):
         self.sweep("hosts", "1-8")

@@ -27,6 +27,10 @@ class Plays(ScriptTest):
         lending = "--no-lending" if seed % 4 == 2 else "--lending"
         run(*self.command(2 + seed % 3, "--fresh", lending), *PROGRAM, seed, TICKS, cwd=self.folder)
 
+    def in_memory(self, seed):
+        options = "--fresh", "--memory-checkpoints", "every-step"
+        run(*self.command(2 + seed % 3, *options), *PROGRAM, seed, TICKS, cwd=self.folder)
+
     def alone(self, seed):
         shutil.rmtree(self.folder / "alone", ignore_errors=True)
         with cluster(self.folder / "alone", 5) as folder:
@@ -38,7 +42,7 @@ class Plays(ScriptTest):
 
 class Drawn(Plays):
     def test_seeds(self):
-        for scenario in "in_a_job", "alone":
+        for scenario in "in_a_job", "in_memory", "alone":
             seed, has_confirmed = FIRST, False
             while seed <= LAST or not has_confirmed:
                 self.assertLess(seed, LAST + 10, "no checkpoint was ever confirmed")

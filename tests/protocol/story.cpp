@@ -112,8 +112,8 @@ std::vector<Process*> Story::start_job(const std::vector<NodeId>& nodes, bool st
   for (const NodeId node : nodes) {
     host(node).input().raise_era(record->era());
     ranks.push_back(&map(node));
-    ranks.back()->join(
-        {record->attempt, static_cast<std::uint32_t>(ranks.size() - 1), nodes, false, record->cadence});
+    ranks.back()->join({record->attempt, static_cast<std::uint32_t>(ranks.size() - 1), nodes, false,
+                        record->cadence, memory_policy});
   }
   return ranks;
 }

@@ -105,6 +105,7 @@ class Story {
   bool becomes_whole(NodeId asking) { return cluster_.becomes_whole(asking, 60s); }
 
   Duration max_lost = Cadence{}.max_lost;  ///< Of the jobs that it starts.
+  MemoryPolicy memory_policy{};
 
  private:
   void boot();

@@ -32,7 +32,9 @@ Copies::Copy::Copy(const Plan& plan, int owner, const std::filesystem::path& fil
     }
   }
   for (const Run& run : sea) field_bytes += run.bytes;
-  buffer = std::make_unique<Pages>(layout.fields + batch_pieces * field_bytes);
+  buffer = std::make_unique<Pages>(path.empty() ? slot(plan.setup.fields + 1, 0)
+                                                : layout.fields + batch_pieces * field_bytes);
+  if (path.empty()) return;
 
   file = fdsm::Fd(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
   if (file.get() < 0) fail(errno, path);
@@ -50,11 +52,12 @@ Copies::Copies(const Plan& plan, Network& network, const std::filesystem::path& 
     : network_(network), turn_(plan.setup.fields + 1) {
   const int rank = network.rank(), ranks = network.ranks();
   if (ranks < copies) throw std::runtime_error("--protect needs at least three ranks");
-  std::filesystem::create_directories(folder);
+  if (!folder.empty()) std::filesystem::create_directories(folder);
   const int stride = ranks / copies;  // Ranks far apart are on different machines.
   for (int n = 0; n < copies; n++) {
     const int owner = (rank + ranks - n * stride) % ranks;
-    held_.emplace_back(plan, owner, folder / fmt::format("rank-{}-at-{}", owner, rank));
+    held_.emplace_back(plan, owner,
+                       folder.empty() ? folder : folder / fmt::format("rank-{}-at-{}", owner, rank));
     if (n > 0) holders_.push_back((rank + n * stride) % ranks);
   }
 }
@@ -62,12 +65,34 @@ Copies::Copies(const Plan& plan, Network& network, const std::filesystem::path& 
 void Copies::save(const std::byte* state, std::span<const int> changed_fields) {
   std::vector<int> pieces{0};
   for (const int field : changed_fields) pieces.push_back(field + 1);
+  const bool in_memory = held_[0].path.empty();
   for (std::span<const int> rest = pieces; !rest.empty();) {
-    const std::size_t count = std::min(rest.size(), batch_pieces);
-    save_batch(state, rest.first(count), count == rest.size());
+    const std::size_t count = in_memory ? 1 : std::min(rest.size(), batch_pieces);
+    in_memory ? save_in_memory(state, rest[0]) : save_batch(state, rest.first(count), count == rest.size());
     rest = rest.subspan(count);
   }
   for (const int piece : pieces) turn_[piece] ^= 1;
+}
+
+std::byte* Copies::Copy::gather(const std::byte* state, int piece, std::byte* to) const {
+  if (piece == 0) return std::copy_n(state, layout.fields, to);
+  for (const Run& run : sea) to = std::copy_n(state + layout.field(piece - 1) + run.offset, run.bytes, to);
+  return to;
+}
+
+void Copies::swap_with_others(const std::function<std::span<std::byte>(const Copy&)>& place) {
+  network_.transfer(
+      std::array<Message, 2>{{{holders_[0], place(held_[0])}, {holders_[1], place(held_[0])}}},
+      std::array<Message, 2>{{{held_[1].owner, place(held_[1])}, {held_[2].owner, place(held_[2])}}});
+}
+
+// Each copy goes straight to its slot.
+void Copies::save_in_memory(const std::byte* state, int piece) {
+  const auto slot = [&](const Copy& copy) {
+    return std::span(copy.buffer->data() + copy.slot(piece, turn_[piece]), copy.piece_bytes(piece));
+  };
+  held_[0].gather(state, piece, slot(held_[0]).data());
+  swap_with_others(slot);
 }
 
 // Our own copy is written while the other two cross the network, and those two are written side by side.
@@ -79,18 +104,9 @@ void Copies::save_batch(const std::byte* state, std::span<const int> pieces, boo
   };
   const Copy& own = held_[0];
   std::byte* next = own.buffer->data();
-  for (const int piece : pieces) {
-    if (piece == 0) {
-      next = std::copy_n(state, own.layout.fields, next);
-      continue;
-    }
-    for (const Run& run : own.sea)
-      next = std::copy_n(state + own.layout.field(piece - 1) + run.offset, run.bytes, next);
-  }
+  for (const int piece : pieces) next = own.gather(state, piece, next);
   auto first = std::async(std::launch::async, [&] { write(own, pieces, sync); });
-  network_.transfer(
-      std::array<Message, 2>{{{holders_[0], batch(own)}, {holders_[1], batch(own)}}},
-      std::array<Message, 2>{{{held_[1].owner, batch(held_[1])}, {held_[2].owner, batch(held_[2])}}});
+  swap_with_others(batch);
   auto second = std::async(std::launch::async, [&] { write(held_[1], pieces, sync); });
   write(held_[2], pieces, sync);
   first.get();

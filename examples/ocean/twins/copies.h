@@ -3,6 +3,7 @@
 
 #include <array>
 #include <filesystem>
+#include <functional>
 #include <vector>
 
 #include "model/plan.h"
@@ -14,7 +15,8 @@ namespace ocean {
 
 // A rank's state is saved in pieces: the pages before the fields, then each field's pages that hold any sea.
 // Rank R's copy of rank Q's state is the file FOLDER/rank-Q-at-R. It has two slots for each piece, used in
-// turn, so that a crash while saving leaves the last checkpoint whole.
+// turn, so that a crash while saving leaves the last checkpoint whole. With no folder, the slots are in
+// memory.
 class Copies {
  public:
   Copies(const Plan& plan, Network& network, const std::filesystem::path& folder);
@@ -31,6 +33,8 @@ class Copies {
     Copy(const Plan& plan, int owner, const std::filesystem::path& file);
     std::size_t piece_bytes(int piece) const { return piece == 0 ? layout.fields : field_bytes; }
     std::size_t slot(int piece, int turn) const;
+    // Returns the end of what it has written.
+    std::byte* gather(const std::byte* state, int piece, std::byte* to) const;
 
     int owner;
     StateLayout layout;
@@ -41,6 +45,8 @@ class Copies {
     fdsm::Fd file;
   };
 
+  void swap_with_others(const std::function<std::span<std::byte>(const Copy&)>& place);
+  void save_in_memory(const std::byte* state, int piece);
   void save_batch(const std::byte* state, std::span<const int> pieces, bool sync);
   void write(const Copy& copy, std::span<const int> pieces, bool sync) const;
 

@@ -37,7 +37,7 @@ class Exchange {
 
 class MessageTeam final : public SoloTeam {
  public:
-  MessageTeam(const Plan& plan, Network& network, const std::string& protect)
+  MessageTeam(const Plan& plan, Network& network, const std::string& protect, bool in_memory)
       : SoloTeam(plan, network.rank()),
         network_(network),
         ocean_(plan.tiles[rank_].ocean, strip_.data()),
@@ -46,7 +46,7 @@ class MessageTeam final : public SoloTeam {
          child++) {
       children_.push_back(child);
     }
-    if (!protect.empty()) copies_.emplace(plan, network, protect);
+    if (!protect.empty() || in_memory) copies_.emplace(plan, network, protect);
   }
 
   void checkpoint(std::uint64_t step, std::span<const int> changed) override {
@@ -127,11 +127,15 @@ int run_twin(CLI::App& app, int argc, char** argv, const std::function<std::uniq
   app.add_option("--protect", protect,
                  "At each checkpoint, sync what changed to this folder on three ranks' disks. "
                  "Without it, nothing is saved");
+  bool in_memory = false;
+  app.add_flag("--protect-in-memory", in_memory,
+               "At each checkpoint, copy what changed to three ranks' memory")
+      ->excludes("--protect");
   return run_command(app, argc, argv, [&](const Options& options) {
     const std::unique_ptr<Network> network = connect();
     const Grid grid(options.shape, read_relief(options.data));
     const Plan plan(grid, options.fields, network->ranks());
-    MessageTeam team(plan, *network, protect);
+    MessageTeam team(plan, *network, protect, in_memory);
     simulate(options, plan, network->rank(), team);
   });
 }

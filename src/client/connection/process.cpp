@@ -129,6 +129,8 @@ Result<> LibraryThread::start(const char* name, std::function<void()> body) {
   return {};
 }
 
+int count_library_threads() { return library_threads; }
+
 void LibraryThread::join() {
   if (std::exchange(joinable_, false)) ::pthread_join(thread_, nullptr);
 }

@@ -61,6 +61,9 @@ class LibraryThread {
   bool joinable_ = false;
 };
 
+/// Never more than there are.
+[[nodiscard]] int count_library_threads();
+
 /// libc exits when the last thread ends, but counts the library's too. One of those calls this now and then.
 void exit_if_the_program_has_ended();
 

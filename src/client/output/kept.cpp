@@ -31,6 +31,8 @@ Checked<void> Kept::check_folder(const char* given, const std::filesystem::path&
 Checked<job::JobRecord> Kept::read_job(Attachment& self) {
   auto job = job::read_record(*self.link);
   if (!job) return arrays::refuse(last_error(), raw(job.error()));
+  if (job->memory.ahead && job->attempt_restored())
+    std::tie(job->step, job->at_start) = std::pair{job->memory.step, false};
   return *job;
 }
 

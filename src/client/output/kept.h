@@ -18,6 +18,7 @@ class Kept {
   Kept& operator=(const Kept&) = delete;
   virtual ~Kept() = default;
 
+  /// To files and variables, a memory checkpoint is like any other. So this has the step of a later one.
   [[nodiscard]] static arrays::Checked<job::JobRecord> read_job(Attachment& self);
   [[nodiscard]] std::string label() const { return kept_.label(); }
   [[nodiscard]] bool includes(const Kept& other) const;

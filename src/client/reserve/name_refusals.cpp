@@ -18,8 +18,11 @@ job::Tried<NameRefusals> NameRefusals::read(Connection& connection) {
 }
 
 job::Tried<> NameRefusals::note(Connection& connection, Kind kind, std::uint64_t step, Timeout timeout) {
+  JOB_TRY(job::ask(connection, call::AwaitCommit{}, timeout));
   const auto job = job::read_record(connection, timeout);
   JOB_TRY(job);
+  // The next run goes on from a synced one.
+  if (job->memory.ahead && step != Note::vouched) step = job->step;
   const Operation write{.offset = static_cast<std::uint16_t>(job::name_refusals_offset +
                                                              static_cast<std::size_t>(kind) * sizeof(Note)),
                         .data = job::bytes_of(Note{job->job_id, job->run_id, step})};

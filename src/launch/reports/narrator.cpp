@@ -43,8 +43,14 @@ void Narrator::follow(const job::JobRecord& record, bool speaks, bool started) {
     const std::string from =
         record.has_checkpoint ? fmt::format("the checkpoint of step {}", record.step) : "the beginning";
     const bool planned = !record.restarts.empty() && record.restarts.back().planned;
-    if (speaks) say("{}; the job goes {} {}", record.reason.get(), planned ? "on from" : "back to", from);
+    if (speaks)
+      say("{}; the job goes {} {}", record.reason.get(), planned ? "on from" : "back to",
+          from + (record.memory.in_use && !planned ? ", or a later one in memory" : ""));
   }
+  if (record.memory.taken_up && std::exchange(restore_told_, record.memory.line) != record.memory.line &&
+      speaks)
+    say("the job goes on from step {}, which was in memory",
+        record.restarts.empty() ? record.memory.step : record.restarts.back().step);
   if (record.stop == job::Stop::asked && !std::exchange(stop_told_, true) && speaks)
     say("{}; the job will stop at its next fdsm_step or checkpoint", record.reason.get());
   if (record.state != job::State::running || !outage_since_ || started) return;

@@ -49,6 +49,7 @@ class Narrator {
   bool joined_ = false;
   bool stop_told_ = false;
   std::uint32_t ends_told_ = 0;
+  std::uint32_t restore_told_ = 0;
   std::optional<Time> outage_since_;
   std::optional<Wait> wait_;
 };

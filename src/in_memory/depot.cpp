@@ -1,0 +1,106 @@
+#include "in_memory/depot.h"
+
+#include <xxhash.h>
+
+#include "core/planted.h"
+
+namespace fdsm {
+namespace {
+
+std::uint64_t checksum_of(const Extent& extent) {
+  std::uint64_t table = 0;
+  for (const ExtentPage& page : extent.pages)
+    table = scramble(table + (raw(page.page) << 24 | std::uint64_t{page.size} << 8 | raw(page.packing)) + 1);
+  return XXH3_64bits(extent.bytes.data.get(), extent.bytes.size) ^ table;
+}
+
+}  // namespace
+
+Piece Piece::of(Extent extent) {
+  const std::uint64_t checksum = checksum_of(extent);
+  return {std::move(extent), checksum};
+}
+
+bool Piece::sound() const { return planted("piece-unchecked") || checksum_of(extent) == checksum; }
+
+std::size_t Piece::memory() const {
+  return 2 * sizeof(Piece) + extent.pages.size() * sizeof(ExtentPage) + extent.bytes.size;
+}
+
+// Programs' pages come first.
+std::size_t Depot::limit() const {
+  const std::uint64_t most = context_.resident_limit;
+  const std::uint64_t used = context_.counters.resident_pages + context_.counters.snapshots;
+  return page_size * std::min(most / 2, most - std::min(most, used));
+}
+
+void Depot::drop_if(const std::function<bool(const Portion&)>& unwanted) {
+  std::erase_if(held_, [&](const auto& entry) {
+    const bool goes = unwanted(entry.second.portion);
+    if (goes) bytes_ -= entry.second.bytes;
+    return goes;
+  });
+  context_.counters.memory_held = bytes_ / page_size;
+}
+
+bool Depot::make_way(MemoryId next, MemoryId kept) {
+  if (next <= newest_) return next == newest_;
+  newest_ = next;
+  drop_if([&](const Portion& portion) { return planted("last-whole-one-dropped") || portion.of.id != kept; });
+  return true;
+}
+
+void Depot::add(const Portion& portion, std::uint32_t index, Piece piece) {
+  Held& held = held_.try_emplace({portion.of.id, portion.rank}, portion).first->second;
+  const std::size_t bytes = piece.memory();
+  if (!held.pieces.try_emplace(index, std::move(piece)).second) return;
+  held.bytes += bytes;
+  context_.counters.memory_held = (bytes_ += bytes) / page_size;
+}
+
+const Piece* Depot::find(PieceId piece) const {
+  const auto held = held_.find({piece.checkpoint, piece.rank});
+  if (held == held_.end()) return nullptr;
+  const auto found = held->second.pieces.find(piece.index);
+  return found != held->second.pieces.end() ? &found->second : nullptr;
+}
+
+void Depot::on(Peer from, msg::Deposit deposit) {
+  const Portion& portion = deposit.portion;
+  // A restore may be choosing among those that are here.
+  if (deposit.attempt <= context_.era.ended || deposit.index >= portion.pieces)
+    return void(++context_.counters.messages_refused);
+  const PieceId id{portion.of.id, portion.rank, deposit.index};
+  Piece piece{std::move(deposit.extent), deposit.checksum};
+  const bool takes =
+      make_way(portion.of.id, deposit.kept) && (piece.memory() <= room() || find(id) != nullptr);
+  if (takes) add(portion, deposit.index, std::move(piece));
+  if (!takes && portion.of.id == newest_)
+    drop_if([&](const Portion& held) { return held.of.id == id.checkpoint && held.rank == id.rank; });
+  links_.post(from.node, msg::Deposited{id, !takes});
+}
+
+void Depot::on(Peer from, const msg::Census& census) {
+  msg::Holding holding{census.nonce};
+  for (const auto& [key, held] : held_) {
+    if (held.pieces.size() == held.portion.pieces) holding.portions.push_back(held.portion);
+  }
+  links_.post(from.node, std::move(holding));
+}
+
+void Depot::on(Peer from, const msg::Withdraw& withdraw) {
+  const Piece* piece = find(withdraw.piece);
+  links_.post(from.node, piece != nullptr
+                             ? msg::Withdrawn{withdraw.piece, false, piece->extent, piece->checksum}
+                             : msg::Withdrawn{withdraw.piece, true});
+}
+
+void Depot::tick() {
+  if (held_.empty()) return;
+  const bool needless = context_.era.exclusive % 2 == 0 || bytes_ > limit();
+  drop_if([&](const Portion& portion) {
+    return needless || (!planted("base-unchecked") && portion.of.base < context_.era.checkpoint);
+  });
+}
+
+}  // namespace fdsm

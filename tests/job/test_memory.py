@@ -1,0 +1,79 @@
+"""A job that calls fdsm_step goes on from a checkpoint in memory, unless that might not be right."""
+
+import re
+import sys
+import unittest
+
+from user import FDSM, UserTest, attempt
+
+# Each rank changes one page in every step, and takes turns at another. Rank 1 is killed in some steps.
+MODEL = """
+import fdsm, os, sys, threading, time
+setup, blows, blow, each_step = sys.argv[1:]
+block = fdsm.attach()
+exec(setup)
+step = block.restore()
+own = block.array("own", (block.ranks, 512))[block.rank]
+shared = block.array("shared", (512,))
+block.rank or os.write(1, f"begins {step}\\n".encode())
+assert own[0] == step == shared[0], (own[0], shared[0], step)
+while step < 60:
+    block.barrier()
+    step += 1
+    own[0] += 1
+    if step % block.ranks == block.rank:
+        shared[0] += 1
+    time.sleep(0.03)
+    if step in eval(blows) and block.rank == 1 and not os.path.exists(f"struck-{step}"):
+        open(f"struck-{step}", "w").close()
+        exec(blow)
+        os.kill(os.getpid(), 9)
+    exec(each_step)
+    block.step(step)
+assert own[0] == 60
+"""
+KILL_ITS_NODE = "os.kill(int(open(os.path.dirname(os.environ['FDSM_SOCKET']) + '/pid').read().split()[0]), 9)"
+
+
+class Memory(UserTest):
+    def restarts(self, *options, setup="", blows="[50]", blow="", each_step=""):
+        """The steps that the job has gone on from."""
+        command = FDSM, "run", "-n", 3, "--size", "4M", "--dir", self.folder / "c", *options
+        program = sys.executable, "-c", MODEL, setup, blows, blow, each_step
+        status, self.output = attempt(*command, "--", *program, cwd=self.folder)
+        self.assertEqual(status, 0, self.output)
+        self.assertNotIn("AssertionError", self.output)
+        return [int(step) for step in re.findall(r"^begins (\d+)$", self.output, re.M)][1:]
+
+    def test_with_one_at_every_step_a_killed_node_undoes_at_most_two(self):
+        (step,) = self.restarts("--memory-checkpoints", "every-step", blow=KILL_ITS_NODE)
+        self.assertIn(step, (48, 49))
+        self.assertIn(f"goes on from step {step}, which was in memory", self.output)
+
+    def test_by_default_a_short_job_does_not_start_anew(self):
+        self.assertGreater(self.restarts()[0], 0)
+
+    def test_they_can_be_turned_off(self):
+        self.assertEqual(self.restarts("--memory-checkpoints", "off"), [0])
+
+    def test_a_program_that_asks_which_steps_are_due_gets_none_at_the_others(self):
+        self.assertEqual(self.restarts(each_step="block.checkpoint_due(step)"), [0])
+
+    def test_a_job_that_keeps_a_prefix_gets_synced_ones(self):
+        self.restarts("--memory-checkpoints", "every-step", setup="block.keep_files(f'log-{block.rank}')")
+        self.assertNotIn("in memory", self.output)
+
+    def test_a_variable_and_a_kept_file_come_back_with_the_block(self):
+        setup = "import numpy; count = numpy.zeros(1); block.protect('count', count); block.keep_file('log')"
+        each_step = "count += 1; assert count[0] == step; block.rank or print(step, file=open('log', 'a'))"
+        self.restarts("--memory-checkpoints", "every-step", setup=setup, each_step=each_step)
+        self.assertIn("which was in memory", self.output)
+        self.assertEqual((self.folder / "log").read_text().split(), [str(step) for step in range(1, 61)])
+
+    def test_restarts_that_get_further_are_not_counted_against_the_job(self):
+        options = "--memory-checkpoints", "every-step", "--max-restarts", 2
+        self.assertEqual(len(self.restarts(*options, blows="range(10, 60, 10)")), 5)
+
+
+if __name__ == "__main__":
+    unittest.main()

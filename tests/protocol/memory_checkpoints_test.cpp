@@ -1,0 +1,280 @@
+// A restore goes on from the newest memory checkpoint that is whole, and from no other.
+#include "in_memory/depot.h"
+#include "job_story.h"
+#include "programs/job_record.h"
+
+namespace fdsm::sim {
+namespace {
+
+Call memory_step(std::uint64_t step, bool at_rest = true) {
+  return call::Checkpoint{.purpose = {.kind = Purpose::Kind::checkpoint_start, .argument = step},
+                          .occasion = call::Checkpoint::Occasion::step,
+                          .may_be_in_memory = true,
+                          .at_rest = at_rest};
+}
+
+/// Each of two ranks stores the step to a page of its own.
+class MemoryStory : public JobStory {
+ public:
+  explicit MemoryStory(std::uint64_t resident_limit = Settings{}.resident_limit)
+      : JobStory(9, resident_limit) {
+    memory_policy = MemoryPolicy::every_step;
+    EXPECT_EQ(resume(), 0U);
+  }
+
+  void advance(std::uint64_t step) {
+    ASSERT_TRUE(store_at(*ranks[0], word, step));
+    ASSERT_TRUE(store_at(*ranks[1], other_word, step));
+  }
+  void take_step(std::uint64_t step, Duration rest = 100ms) {
+    advance(step);
+    ASSERT_TRUE(all_call(ranks, memory_step(step), 10s));
+    wait(rest);
+  }
+  /// The next attempt's step, which both pages must have.
+  std::optional<std::uint64_t> restart(std::vector<NodeId> nodes = {}) {
+    for (Process* rank : ranks) rank->kill();
+    const auto step = resume(std::move(nodes));
+    if (!step) return step;
+    EXPECT_EQ(words(), std::pair(*step, *step));
+    return step;
+  }
+  std::pair<std::uint64_t, std::uint64_t> words() {
+    const auto at = [&](Address address) {
+      return word_of(finish(begin(ranks[0]->touch(address.page, Access::read))).value().bytes, address.word);
+    };
+    return {at(word), at(other_word)};
+  }
+  std::uint64_t taken() { return host(node_of(0)).engine().counters().memory_checkpoints; }
+};
+
+TEST(MemoryCheckpoints, ARestartGoesOnFromTheLastThoughNoDiskHasIt) {
+  MemoryStory story;
+  for (const std::uint64_t step : {71, 72, 73}) story.take_step(step);
+  story.advance(74);
+  EXPECT_EQ(story.disks_with(73), 0U);
+  EXPECT_EQ(story.restart(), 73U);
+  EXPECT_EQ(story.restart({story.bystanders()[2], story.bystanders()[2]}), 73U);
+}
+
+TEST(MemoryCheckpoints, AnyTwoHostsMayBeLost) {
+  for (std::uint16_t first = 0; first < 9; ++first) {
+    for (std::uint16_t second = 0; second < first; ++second) {
+      MemoryStory story;
+      story.take_step(1);
+      story.take_step(2);
+      std::vector<NodeId> left;
+      for (std::uint16_t node = 0; node < 9; ++node)
+        node == first || node == second ? story.host(NodeId{node}).crash() : left.push_back(NodeId{node});
+      story.wait(5s);
+      EXPECT_EQ(story.restart({left[0], left[1]}), 2U) << "without " << first << " and " << second;
+    }
+  }
+}
+
+TEST(MemoryCheckpoints, TheHoldersAreOnTwoOtherMachines) {
+  std::vector<Host> hosts;
+  for (const std::uint32_t machine : {0, 1, 2, 1, 3, 4, 1, 5, 6}) hosts.push_back({machine, machine});
+  Story story{hosts, 1, 1};
+  story.memory_policy = MemoryPolicy::every_step;
+  const std::vector<Process*> ranks = story.start_job({NodeId{0}});
+  ASSERT_TRUE(story.all_call(ranks, restore(), 10s));
+  std::set<std::uint32_t> machines;
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    if (carries<msg::Deposit>(batch)) machines.insert(hosts[raw(to)].machine);
+    return false;
+  });
+  ASSERT_TRUE(story.all_call(ranks, memory_step(1)));
+  story.wait(100ms);
+  EXPECT_EQ(machines.size(), 2U);
+}
+
+TEST(MemoryCheckpoints, OneThatIsHalfSentLeavesTheOneBefore) {
+  MemoryStory story;
+  story.take_step(1);
+  const NodeId lost = story.node_of(0);
+  story.lose([lost](NodeId from, NodeId, const Batch& batch) {
+    return from == lost && carries<msg::Deposit>(batch);
+  });
+  story.take_step(2, 10ms);
+  story.advance(3);
+  for (Process* rank : story.ranks) story.begin(rank->call(memory_step(3)));
+  story.wait(100ms);
+  story.host(lost).crash();
+  story.wait(3s);
+  EXPECT_EQ(story.restart({story.bystanders()[1], story.bystanders()[2]}), 1U);
+}
+
+TEST(MemoryCheckpoints, SoDoesOneWhoseHoldersFailWhileItIsFetched) {
+  MemoryStory story;
+  story.take_step(1);
+  story.take_step(2);
+  story.host(story.node_of(0)).crash();
+  story.wait(3s);
+  story.lose([](NodeId, NodeId, const Batch& batch) {
+    return std::ranges::any_of(batch.casual, [](const Message& message) {
+      const auto* piece = std::get_if<msg::Withdrawn>(&message);
+      return piece != nullptr && piece->piece.checkpoint.serial == 2 && piece->piece.rank == 0;
+    });
+  });
+  for (const NodeId node : story.bystanders()) {
+    if (!story.host(node).up()) story.host(node).start();
+  }
+  EXPECT_EQ(story.restart(), 1U);
+}
+
+TEST(MemoryCheckpoints, OneThatARestoreHasPassedOverIsNeverUsed) {
+  MemoryStory story;
+  story.take_step(1);
+  const NodeId absent = story.node_of(1);
+  story.lose([absent](NodeId from, NodeId, const Batch& batch) {
+    return from == absent && (carries<msg::Deposit>(batch) || carries<msg::Holding>(batch));
+  });
+  story.take_step(2, 10ms);
+  EXPECT_EQ(story.restart(), 1U);
+  story.lose_nothing();
+  EXPECT_EQ(story.restart(), 1U);
+}
+
+TEST(MemoryCheckpoints, NorIsOneOfAnEarlierRun) {
+  MemoryStory story;
+  story.take_step(1);
+  story.change_record([](JobRecord& record) {
+    const auto apply = [&](const job::Event& event) { record = job::apply(record, event).value(); };
+    apply(job::EndRun{record.run, 1});
+    apply(job::BeginRun{.last_run = record.run});
+    apply(job_start(record, /*same_job=*/true));
+    EXPECT_FALSE(record.memory.allows({record.restore - 1, 1}));
+  });
+  EXPECT_EQ(story.restart(), 0U);
+}
+
+TEST(MemoryCheckpoints, NorOneFromBeforeASyncedCheckpoint) {
+  MemoryStory story;
+  story.take_step(1);
+  story.advance(2);
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(2)));
+  EXPECT_EQ(story.restart(), 2U);
+}
+
+TEST(MemoryCheckpoints, AProgramThatGoesBackGetsTheSyncedOneAndGivesTheOthersUp) {
+  MemoryStory story;
+  story.advance(1);
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  story.take_step(2);
+  EXPECT_EQ(story.all_call(story.ranks, restore(), 10s), 1U);
+  EXPECT_EQ(story.restart(), 1U);
+}
+
+TEST(MemoryCheckpoints, ASecondRestoreGivesWhatTheFirstHas) {
+  MemoryStory story;
+  story.take_step(1);
+  EXPECT_EQ(story.restart(), 1U);
+  EXPECT_EQ(story.all_call(story.ranks, restore(), 10s), 1U);
+  EXPECT_EQ(story.words(), (std::pair<std::uint64_t, std::uint64_t>{1, 1}));
+}
+
+TEST(MemoryCheckpoints, APowerCutGoesBackToTheSyncedOne) {
+  MemoryStory story;
+  story.advance(1);
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  story.take_step(2);
+  story.cut_power();
+  EXPECT_EQ(story.restart(), 1U);
+}
+
+TEST(MemoryCheckpoints, AWriteOfAnotherThreadOutlastsTheRestoreThatItHasWaitedFor) {
+  MemoryStory story;
+  story.take_step(1);
+  for (Process* rank : story.ranks) rank->kill();
+  story.ranks = story.start_job({story.bystanders()[2], story.bystanders()[3]});
+  Pending<Answer> written;
+  story.lose([&](NodeId, NodeId, const Batch& batch) {
+    if (!written && carries<msg::Census>(batch))
+      written = story.begin(story.ranks[1]->write(Story::word, 99));
+    return false;
+  });
+  ASSERT_EQ(story.all_call(story.ranks, restore(), 10s), 1U);
+  EXPECT_FALSE(written->has_value());
+  EXPECT_EQ(story.outcome(written), Outcome::ok);
+  EXPECT_EQ(story.words().first, 99U);
+}
+
+TEST(MemoryCheckpoints, AProcessThatJoinsDuringOneCannotStore) {
+  MemoryStory story;
+  story.advance(1);
+  const NodeId slow = story.node_of(1);
+  int meetings = 0;
+  story.lose([&](NodeId from, NodeId, const Batch& batch) {
+    return from == slow && carries<msg::Arrive>(batch) && ++meetings > 1;
+  });
+  for (Process* rank : story.ranks) story.begin(rank->call(memory_step(1)));
+  story.wait(20ms);
+  Process& worker = story.attach(story.node_of(0));
+  worker.join({.attempt = story.ranks[0]->attempt_and_rank.first});
+  story.wait(1ms);
+  worker.map();
+  EXPECT_FALSE(story.store(worker, 2, 50ms));
+  story.lose_nothing();
+  story.wait(2s);
+  EXPECT_EQ(story.taken(), 1U);
+  worker.kill();
+  EXPECT_EQ(story.restart(), 1U);
+}
+
+TEST(MemoryCheckpoints, ASectionThatWasLeftHalfDoneCallsForASyncedOne) {
+  MemoryStory story;
+  const LockName name{LockSpace::program, 3};
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Lock{name})), Outcome::ok);
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Unlock{.name = name, .broken = true})), Outcome::ok);
+  story.take_step(1, 1s);
+  EXPECT_EQ(story.taken(), 0U);
+  story.take_step(2);
+  EXPECT_EQ(story.taken(), 1U);
+}
+
+TEST(MemoryCheckpoints, WithNoRoomTheJobTakesSyncedOnes) {
+  MemoryStory story{4};
+  for (std::uint64_t page = 10; page < 14; ++page)
+    ASSERT_TRUE(story.store_at(*story.ranks[0], {PageId{page}, 0}, 1));
+  story.take_step(1, 1s);
+  EXPECT_EQ(story.taken(), 0U);
+  EXPECT_GE(story.disks_with(1), quorum);
+}
+
+TEST(MemoryCheckpoints, SyncedOnesKeepToMaxLostHoweverOftenTheJobFails) {
+  MemoryStory story;
+  story.max_lost = 20s;
+  std::uint64_t step = story.restart().value();
+  for (int attempt = 0; attempt < 8; ++attempt) {
+    for (int second = 0; second < 4; ++second) story.take_step(++step, 1s);
+    step = story.restart().value();
+  }
+  EXPECT_EQ(step, 32U);
+  story.cut_power();
+  EXPECT_GE(story.restart().value(), 32U - 10);
+}
+
+TEST(MemoryCheckpoints, ASilentHostIsGivenUpAsSoonAsLittleWorkIsAtStake) {
+  MemoryStory story;
+  for (std::uint64_t step = 1; step <= 14; ++step) story.take_step(step, 1s);
+  story.pause(story.node_of(1));
+  const auto stored = story.begin(story.ranks[0]->touch(JobStory::other_word.page, Access::read));
+  EXPECT_TRUE(story.wait_until([&] { return !story.ranks[0]->alive(); }, 6 * Story::lease));
+}
+
+TEST(MemoryCheckpoints, ADamagedPieceIsNoticed) {
+  const std::array bytes{std::byte{1}, std::byte{2}};
+  const Piece piece =
+      Piece::of({.pages = {{.page = PageId{7}, .size = 2}}, .bytes = SharedSpan::copy_of(bytes)});
+  EXPECT_TRUE(piece.sound());
+  Piece moved = piece;
+  moved.extent.pages[0].page = PageId{8};
+  EXPECT_FALSE(moved.sound());
+  Piece changed = piece;
+  changed.extent.bytes = SharedSpan::copy_of(std::array{std::byte{1}, std::byte{3}});
+  EXPECT_FALSE(changed.sound());
+}
+
+}  // namespace
+}  // namespace fdsm::sim
