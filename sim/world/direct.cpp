@@ -123,6 +123,15 @@ std::span<const std::byte> FakeDirect::held(PageRun run) {
   return loaded_;
 }
 
+// Its node may map those pages before they are unmapped.
+bool FakeDirect::bridges(PageRun gap) {
+  const auto is_absent = [&](PageId page) {
+    return process_.machine().memory().usable(page, Access::read) == nullptr;
+  };
+  return gap.count < 512 && std::ranges::all_of(gap.pages(), is_absent) &&
+         (world_.count("gaps that were unmapped with imports"), true);
+}
+
 bool FakeDirect::protect(PageRun run) {
   for (const PageId page : run.pages()) {
     if (FakeMemory::Page* const frame = process_.machine().memory().frame(page))

@@ -43,6 +43,7 @@ class FakeDirect final : private OwnPages, private Lanes {
 
   bool gated(PageId page) override;
   std::span<const std::byte> held(PageRun run) override;
+  bool bridges(PageRun gap) override;
   bool protect(PageRun run) override;
   void unprotect(PageRun run) override;
   void hold_signals(bool /*held*/) override {}

@@ -23,6 +23,9 @@ class OwnPages {
   [[nodiscard]] virtual std::span<const std::byte> place_of(PageRun /*run*/) { return {}; }
   /// For ordinary loads. Empty unless the node holds them all.
   [[nodiscard]] virtual std::span<const std::byte> held(PageRun run) = 0;
+  /// Unmapping the pages between two runs too would save the other threads an interrupt, and the node holds
+  /// none.
+  [[nodiscard]] virtual bool bridges(PageRun gap) = 0;
   [[nodiscard]] virtual bool protect(PageRun run) = 0;
   virtual void unprotect(PageRun run) = 0;
   /// While this is set, no other code runs on this thread.

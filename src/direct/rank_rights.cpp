@@ -23,8 +23,14 @@ Task RankExecutor::give(Receives receives) {
   if (!connected()) co_return;
   follow_roster();
   runs_.clear();
-  for (const Import& import : imports_) {
-    if (import.state == Import::State::spent) merge_into(runs_, import.run);
+  for (bool passed_mapped = true; const Import& import : imports_) {
+    passed_mapped = passed_mapped || import.state == Import::State::mapped;
+    if (import.state != Import::State::spent) continue;
+    if (!std::exchange(passed_mapped, false) && runs_.back().end() < import.run.first) {
+      const PageRun gap = PageRun::between(runs_.back().end(), import.run.first);
+      if (pages_.bridges(gap)) merge_into(runs_, gap);
+    }
+    merge_into(runs_, import.run);
   }
   if (!runs_.empty()) {
     co_await step();
@@ -112,8 +118,15 @@ bool RankExecutor::due(const When& when) {
 // It needs no right to send. If the bytes can change before the reader is done, its import has ended.
 Task RankExecutor::send_due() {
   runs_.clear();
+  // Each call interrupts the rank's other threads. What is lent is shut already, and may join two runs.
+  std::optional<PageId> shut_until;
   for (const Export& one : exports_) {
-    if (one.state == Export::State::shutting) merge_into(runs_, one.run);
+    const bool adjoins = shut_until && one.run.first <= *shut_until;
+    if (one.state == Export::State::shutting)
+      merge_into(runs_, adjoins ? PageRun::between(std::min(runs_.back().end(), one.run.first), one.run.end())
+                                : one.run);
+    if (one.state == Export::State::shutting || (adjoins && one.state == Export::State::lent))
+      shut_until = std::max(shut_until.value_or(PageId{}), one.run.end());
   }
   for (const PageRun run : runs_) {
     co_await step();

@@ -22,6 +22,15 @@ std::span<const std::byte> OwnPageTable::place_of(PageRun run) {
           run.count * page_size};
 }
 
+// The kernel flushes once for each range and each table of 512 pages in which it unmaps any.
+bool OwnPageTable::bridges(PageRun gap) {
+  constexpr std::uint64_t table_pages = 512;
+  static_assert(block_address % (table_pages * page_size) == 0);
+  const auto is_absent = [&](PageId page) { return link_.table().state(page) == PageState::absent; };
+  return (raw(gap.first) - 1) / table_pages == raw(gap.end()) / table_pages &&
+         std::ranges::all_of(gap.pages(), is_absent);
+}
+
 void OwnPageTable::hold_signals(bool held) {
   const std::uint64_t wanted = held ? UINT64_MAX : signals_;
   raw_call(SYS_rt_sigprocmask, SIG_SETMASK, &wanted, &signals_, sizeof wanted);

@@ -17,6 +17,7 @@ class OwnPageTable final : public OwnPages {
   [[nodiscard]] bool gated(PageId page) override { return link_.table().state(page) == PageState::gated; }
   [[nodiscard]] std::span<const std::byte> place_of(PageRun run) override;
   [[nodiscard]] std::span<const std::byte> held(PageRun run) override;
+  [[nodiscard]] bool bridges(PageRun gap) override;
   [[nodiscard]] bool protect(PageRun run) override { return mapping_.protect(run) == 0; }
   void unprotect(PageRun run) override { std::ignore = mapping_.unprotect(run); }
   void hold_signals(bool held) override;
