@@ -12,9 +12,8 @@ using namespace std::chrono_literals;
 
 /// Waking takes a virtual processor 100 to 300 µs, and every rank then waits for that one.
 constexpr Duration lane_poll = 15ms;
-constexpr Duration far = 1ms;
-/// Where a round trip outlasts that, the network's own work needs the cores.
-constexpr Duration far_poll = 200us;
+/// After so long it looks for news from its node as it polls.
+constexpr Duration long_wait = 1ms;
 /// Nothing wakes it for news from its node, or for the store of another rank there.
 constexpr Duration lane_nap = 200us;
 /// After this its node takes over, which ends the import.
@@ -74,10 +73,7 @@ void Direct::log(const Roster::Beat& beat) {
   if (executor_.log(beat) || node_has_work_) call_node();
 }
 
-// What comes on a lane wakes it, and a timer that fires first only costs the machine.
-Duration Direct::nap_for_lanes() const { return lane_nap + 4 * lanes_->distance(); }
-
-Duration Direct::longest_poll() const { return lanes_ && lanes_->distance() > far ? far_poll : lane_poll; }
+Duration Direct::longest_poll() const { return lanes_ ? lanes_->longest_poll(lane_poll) : lane_poll; }
 
 template <class Done>
 bool Direct::pump_until(Duration patience, Duration nap, Done done) {
@@ -92,7 +88,7 @@ bool Direct::pump_until(Duration patience, Duration nap, Done done) {
       if (!Caller{link_, {}}.can_spare({})) break;
       const Duration rest = std::min(nap, patience - waited);
       lanes_ ? lanes_->sleep(rest) : std::this_thread::sleep_for(rest);
-    } else if (waited > far && !Caller{link_, {}}.can_spare({})) {
+    } else if (waited > long_wait && !Caller{link_, {}}.can_spare({})) {
       break;
     }
     pump();
@@ -108,7 +104,7 @@ void Direct::leave() {
   stirs_ = link_.channel().stirs;
   const Duration patience = lanes_->patience(patience_for_strips) +
                             patience_for_each_page * static_cast<int>(executor_.pages_due());
-  if (!pump_until(patience, nap_for_lanes(),
+  if (!pump_until(patience, lanes_->nap(lane_nap),
                   [&] { return executor_.pages_due() == 0 && !lanes_->sending(); }))
     executor_.go_on();
   link_.let_node_finish();
@@ -153,7 +149,7 @@ bool Direct::wait(call::Wait wait) {
   if (!at_once && std::exchange(waited_for_, word) != word) {
     const Duration patience = lanes_ ? lanes_->patience(patience_for_a_word) : patience_for_a_word;
     std::ignore = pump_until(Caller{link_, {}}.can_spare(patience) ? patience : lane_nap,
-                             imports(wait.page) ? nap_for_lanes() : lane_nap, settled);
+                             imports(wait.page) ? lanes_->nap(lane_nap) : lane_nap, settled);
   }
   if (!reached) return false;
   if (waited_for_ == word) waited_for_.reset();

@@ -68,7 +68,6 @@ class Direct {
   /// False if `done()` has not come true within that time.
   template <class Done>
   [[nodiscard]] bool pump_until(Duration patience, Duration nap, Done done);
-  [[nodiscard]] Duration nap_for_lanes() const;
 
   NodeLink& link_;
   OwnPageTable pages_;

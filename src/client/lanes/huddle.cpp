@@ -127,7 +127,8 @@ Board::Verdict Huddle::wait(Board::Number number, const Purpose& purpose, const 
     // No node needs the core of a rank that passes strips itself, or has them from its own node.
     const bool polls_on = direct && (direct->busy() || link_.shares_node()) &&
                           (waited < board_poll || Caller{link_, {}}.can_spare(board_patience));
-    const Duration poll = polls_on ? std::max(board_poll, direct->longest_poll()) : board_poll;
+    const Duration nearby = polls_on ? direct->longest_poll() : board_poll;
+    const Duration poll = on_lanes_ ? lanes_.longest_poll(nearby) : nearby;
     if (lull(waited, poll, !link_.table().node_asleep())) continue;
     if (waited < lanes_.patience(board_patience) && Caller{link_, {}}.can_spare(board_patience)) {
       nap(number, purpose);
@@ -141,7 +142,7 @@ Board::Verdict Huddle::wait(Board::Number number, const Purpose& purpose, const 
 
 // The last to come stamps its place and then looks for sleepers, who count themselves and then look.
 void Huddle::nap(Board::Number number, const Purpose& purpose) {
-  if (on_lanes_) return lanes_.sleep(board_nap);
+  if (on_lanes_) return lanes_.sleep(lanes_.nap(board_nap));
   const std::uint32_t rings = header().bell;
   ++header().sleepers;
   if (board().look(number, purpose) == Board::Verdict::waits) futex_wait(header().bell, rings, board_nap);

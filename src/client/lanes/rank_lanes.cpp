@@ -61,6 +61,15 @@ void RankLanes::forget(std::span<const std::byte> bytes) {
   if (uses_sockets_) far_->forget(bytes);
 }
 
+// Where a round trip is long, the network's own work needs the cores. If the wire itself makes it so, polling
+// finds only what is there already.
+Duration RankLanes::longest_poll(Duration nearby) const {
+  using namespace std::chrono_literals;
+  constexpr Duration far = 1ms;
+  if (distance() <= far) return nearby;
+  return round_trip() > far ? 10us : 200us;
+}
+
 void RankLanes::hold(Lane lane) {
   if (raw(lane) >= by_socket && lane != nowhere) far_->hold(Lane{raw(lane) - by_socket});
 }

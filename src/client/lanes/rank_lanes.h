@@ -28,6 +28,11 @@ class RankLanes final : public Lanes {
   /// How long to wait for another rank, if that is `nearby` on one machine. Delays add up from rank to rank,
   /// and giving up costs round trips too. See journal/runs/hundred-nodes.md.
   [[nodiscard]] Duration patience(Duration nearby) const { return nearby + 64 * distance(); }
+  /// Likewise: how long to poll before it sleeps.
+  [[nodiscard]] Duration longest_poll(Duration nearby) const;
+  /// And how long to sleep. What comes on a lane wakes it, and a timer that fires first only costs the
+  /// machine.
+  [[nodiscard]] Duration nap(Duration nearby) const { return nearby + 4 * distance(); }
   /// The node's round trip to other machines.
   [[nodiscard]] Duration distance() const { return roster_.distance; }
   /// The wire's own, which no load on the machines lengthens. Zero until it is known.
