@@ -16,13 +16,11 @@ std::size_t Cutter::threads() const {
   return std::clamp<std::size_t>(context_.ports.memory.cores() / context_.busy_neighbours, 1, most_threads);
 }
 
-std::size_t Cutter::lot() const {
-  return std::clamp(saver_.room_for_debts(), pages_a_thread, threads() * pages_a_thread);
-}
+std::size_t Cutter::lot() const { return threads() * pages_a_thread; }
 
 // Pages that others wait for may never leave any room.
 bool Cutter::saves_have_room() const {
-  return saver_.room_for_debts() >= pages_a_thread / 2 || !debts_.paying();
+  return (saver_.room_for_debts() >= pages_a_thread / 2 && !debts_.behind()) || !debts_.paying();
 }
 
 bool Cutter::pays_now(Pays pays) const {
@@ -105,6 +103,7 @@ std::uint64_t Cutter::name_versions(Stripe& stripe) {
     found = found.subspan(page->count);
     if (own.front() == page->fingerprints().front()) {
       release_.found_unchanged(*page);
+      if (page->hints.rewritten) frames_.snapshots().carry_over(*page);
       continue;
     }
     const Version version =

@@ -7,6 +7,8 @@ namespace fdsm {
 namespace {
 
 constexpr std::size_t hints_per_message = 1024;
+/// More would overflow the way to a keeper, and be copied once more.
+constexpr std::size_t extent_pages_a_turn = 192;
 
 }  // namespace
 
@@ -39,7 +41,7 @@ void Debts::incur(Extent extent, std::uint64_t place, bool pay_now) {
   const PageId first = extent.pages.front().page;
   const Entry entry = add(planted("sync-passes-an-extent") ? UINT32_MAX + place : place,
                           {.page = first, .extent = std::move(extent)});
-  if (pay_now) pay(entry, false);
+  if (pay_now) extent_pages_paid_ < extent_pages_a_turn ? pay(entry, false) : make_due(entry, awaited_);
 }
 
 Debts::Entry Debts::add(std::uint64_t place, Debt debt) {
@@ -176,6 +178,7 @@ void Debts::pay(Entry entry, bool in_background, std::function<void()> then) {
   Debt& debt = entry->second;
   debt.state = State::paying;
   ++paying_;
+  extent_pages_paid_ += debt.extent.pages.size();
   const auto done = [this, entry, then = std::move(then)] {
     const Debt& paid = entry->second;
     const ExtentPage lone{paid.page, paid.version};
@@ -202,6 +205,7 @@ void Debts::advance() {
   if (committed_ != context_.era.checkpoint) drop_excused();
   // Pages that others wait for may never leave any room.
   while ((!awaited_.empty() || !background_.empty()) && (saver_.room_for_debts() > 0 || paying_ == 0)) {
+    if (extent_pages_paid_ >= extent_pages_a_turn) return context_.wake_at(context_.now);
     const bool in_background = awaited_.empty();
     if (in_background && !saver_.takes_background()) return;
     std::deque<std::uint64_t>& line = in_background ? background_ : awaited_;

@@ -51,6 +51,9 @@ class Debts {
   [[nodiscard]] bool interval_paid() const { return owed_to_checkpoint_ == 0; }
   void on(const msg::Overtaken& overtaken);
 
+  void begin_turn() { extent_pages_paid_ = 0; }
+  /// Some are to be paid at once, and have not been yet.
+  [[nodiscard]] bool behind() const { return !awaited_.empty(); }
   /// Starts the saves that there is room for. Call it when no page is due a look.
   void advance();
   /// The pages that count against the dirty limit. One checkpoint's extents do not, since their pages are
@@ -107,6 +110,7 @@ class Debts {
   std::size_t in_extents_ = 0;  ///< Pages.
   std::size_t extent_bytes_ = 0;
   std::size_t paying_ = 0;
+  std::size_t extent_pages_paid_ = 0;  ///< In this turn.
   std::size_t owed_to_checkpoint_ = 0;
   std::uint32_t committed_ = 0;
 };

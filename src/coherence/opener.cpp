@@ -8,6 +8,8 @@ constexpr std::uint64_t doubling_lead = 256;
 constexpr std::uint64_t pages_behind_each = 8;
 /// Installing them takes a few milliseconds.
 constexpr std::uint64_t longest_lead = 2048;
+/// A field may be written only every few steps. To hash it meanwhile costs less than its faults.
+constexpr int most_idle_cuts = 64;
 constexpr std::size_t most_wishes = 256;
 constexpr std::size_t most_refusals = 4096;
 
@@ -123,7 +125,9 @@ std::vector<Opener::Store> Opener::advance() {
     Page* run = table_.peek(store.page);
     const bool opens = run != nullptr && run->is_run() && context_.lending() && local_.may_open(*run);
     if (opens && run->access() != Access::write) {
-      run->hints.rewritten = run->hints.rewritten || run->hints.changed_in_epoch;
+      run->hints.rewritten = run->hints.rewritten || run->hints.changed_in_epoch || run->reverted > 0;
+      run->hints.stays_open = static_cast<std::uint8_t>(
+          std::clamp<int>(4 * run->reverted, run->hints.stays_open, most_idle_cuts));
       frames_.allow_writing(*run);
     }
     if (store.process == ProcessId{}) continue;

@@ -170,7 +170,7 @@ bool Release::worth_reopening(const Page& page) const {
 }
 
 void Release::found_unchanged(Page& page) {
-  page.hints.rewritten = false;
+  page.hints.rewritten = page.hints.rewritten && page.reverted < page.hints.stays_open;
   if (!planted("reverted-store-uncounted")) ++page.reverted;
   frames_.clean(page);
 }

@@ -28,18 +28,35 @@ std::span<const Extent> Snapshots::extents_near(const Pages& pages, PageId page)
   return stripe != pages.stripes.end() ? stripe->second : std::span<const Extent>{};
 }
 
+// The pages of a run have mostly been cut together.
+const Extent* Snapshots::extent_of(const Page& page, std::uint32_t interval) const {
+  const auto kept = kept_.find({context_.layout.shard_of(page.id), interval});
+  if (kept == kept_.end()) return nullptr;
+  for (const Extent& extent : extents_near(kept->second, page.id)) {
+    const auto first = std::ranges::find(extent.pages, page.id, &ExtentPage::page);
+    if (first != extent.pages.end() && first->version == page.version) return &extent;
+  }
+  return nullptr;
+}
+
+std::uint32_t Snapshots::interval_at(const Page& page) const {
+  return context_.interval(tenancies_.find(context_.layout.shard_of(page.id))->view);
+}
+
+void Snapshots::carry_over(const Page& page) {
+  if (!wanted()) return;
+  const std::uint32_t interval = interval_at(page);
+  const Extent* const extent = extent_of(page, interval);
+  if (extent != nullptr && extent_of(page, interval + 1) == nullptr &&
+      has_room(memory_of(extent->pages.size(), extent->bytes.size)))
+    add(interval + 1, *extent);
+}
+
 void Snapshots::keep(const Page& page) {
   if (!wanted() || page.dirty() || !page.receipts.empty() || !context_.layout.in_block(page.id)) return;
   const ShardId shard = context_.layout.shard_of(page.id);
-  const std::uint32_t interval = context_.interval(tenancies_.find(shard)->view);
-  if (page.version.interval >= interval) return;
-  if (const auto kept = kept_.find({shard, interval}); kept != kept_.end()) {
-    // The pages of a run have mostly been cut together.
-    for (const Extent& extent : extents_near(kept->second, page.id)) {
-      const auto first = std::ranges::find(extent.pages, page.id, &ExtentPage::page);
-      if (first != extent.pages.end() && first->version == page.version) return;
-    }
-  }
+  const std::uint32_t interval = interval_at(page);
+  if (page.version.interval >= interval || extent_of(page, interval) != nullptr) return;
 
   if (const auto run = packer_.pages(); !run.empty() && (stripe_of(run[0].page) != stripe_of(page.id) ||
                                                          context_.layout.shard_of(run[0].page) != shard))

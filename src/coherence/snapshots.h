@@ -31,6 +31,8 @@ class Snapshots {
   /// For a page that is about to become writable. It shows after end_run().
   void keep(const Page& page);
   void end_run();
+  /// For a page that has not changed, and will be opened again after the next checkpoint.
+  void carry_over(const Page& page);
   /// For an extent that a checkpoint has just cut. It takes the place of older ones if there is no room.
   void keep(const Extent& extent);
   /// Null bytes are zeros.
@@ -59,6 +61,9 @@ class Snapshots {
     return raw(page) / context_.settings.extent_pages;
   }
   [[nodiscard]] std::span<const Extent> extents_near(const Pages& pages, PageId page) const;
+  /// The extent that is kept for that interval with the record's version of its first page, or null.
+  [[nodiscard]] const Extent* extent_of(const Page& page, std::uint32_t interval) const;
+  [[nodiscard]] std::uint32_t interval_at(const Page& page) const;
   [[nodiscard]] bool wanted() const;
   [[nodiscard]] bool has_room(std::size_t bytes) const;
   void add(std::uint32_t interval, Extent extent);

@@ -7,12 +7,16 @@ namespace {
 
 /// In one turn. Pages of many ranks can then be protected side by side.
 constexpr std::size_t pages_shut_at_once = 1 << 17;
+/// That takes about a tenth of a second.
+constexpr std::size_t pages_opened_at_once = 1 << 19;
 
 }  // namespace
 
 void Sweep::begin(Pays pays) {
   early_saves_.note_cut(pays == Pays::all);
   cutting_ = true;
+  std::ranges::copy(std::exchange(reopening_, {}), std::back_inserter(to_reopen_));
+  watched_.clear();
   if (planted("early-save-is-final")) {
     for (const PageRun run : to_reopen_) {
       for (const PageId id : run.pages()) {
@@ -72,9 +76,13 @@ bool Sweep::advance() {
   if (cutting_ && !local_.frozen()) {
     cutting_ = false;
     ahead_.clear();
+    reopening_ = std::exchange(to_reopen_, {});
+    std::ranges::sort(reopening_, std::greater{}, &PageRun::first);
+    took_lot_ = true;
     reopen();
     return true;
   }
+  if (!reopening_.empty()) return !std::exchange(took_lot_, true) && (reopen(), true);
   if (!has_work() || (pays() == Pays::all && !cutter_.saves_have_room())) return false;
   if (std::exchange(took_lot_, true)) {
     context_.wake_at(context_.now);
@@ -129,18 +137,17 @@ void Sweep::take_lot() {
 }
 
 void Sweep::reopen() {
-  std::vector<PageRun> unshared;
-  std::ranges::sort(to_reopen_, {}, &PageRun::first);
-  for (const PageRun run : std::exchange(to_reopen_, {})) {
-    table_.for_each_in(run, [&](Page& page) {
+  for (std::size_t pages = 0; !reopening_.empty() && pages < pages_opened_at_once; reopening_.pop_back()) {
+    pages += reopening_.back().count;
+    table_.for_each_in(reopening_.back(), [&](Page& page) {
       if (!undisturbed(page) || page.access() != Access::read || !page.copy_set.empty()) return;
       if (!page.hints.rewritten || !local_.may_open(page)) return;
       frames_.allow_writing(page);
-      if (!page.hints.pushed) unshared.push_back(page.pages());
+      if (!page.hints.pushed && page.reverted == 0) watched_.push_back(page.pages());
     });
   }
   frames_.apply();
-  early_saves_.note_thaw(unshared);
+  reopening_.empty() ? early_saves_.note_thaw(std::exchange(watched_, {})) : context_.wake_at(context_.now);
 }
 
 }  // namespace fdsm

@@ -58,6 +58,8 @@ class Sweep {
   std::vector<PageRun> ahead_;  ///< The lowest last.
   std::size_t open_ahead_ = 0;  ///< So many of them, from the highest, have yet to be shut.
   std::vector<PageRun> to_reopen_;
+  std::vector<PageRun> reopening_;  ///< Since the thaw. The lowest last.
+  std::vector<PageRun> watched_;    ///< Those of them that are open again, and may be saved early.
   Pays pays_ = Pays::none;
   bool cutting_ = false;  ///< Until the thaw.
   bool took_lot_ = false;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/packed.h"
+#include "core/version_runs.h"
 
 namespace fdsm {
 
@@ -49,6 +50,16 @@ struct Extent {
       if (listed != receipts.end() && listed->index == index) own = (listed++)->receipts;
       visit(pages[index], rest.first(pages[index].size), own);
       rest = rest.subspan(pages[index].size);
+    }
+  }
+
+  /// Calls `visit(run)` for its pages in order, with as many as follow each other and have one version.
+  void for_each_run(auto visit) const {
+    for (auto page = pages.begin(); page != pages.end();) {
+      VersionRun run{page->page, 0, page->version};
+      for (; page != pages.end() && raw(page->page) == run.end() && page->version == run.version; ++page)
+        ++run.pages;
+      visit(run);
     }
   }
 

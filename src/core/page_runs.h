@@ -2,10 +2,12 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <span>
+#include <utility>
 
-#include "core/types.h"
+#include "core/page_run.h"
 
 namespace fdsm {
 
@@ -17,6 +19,8 @@ inline constexpr int page_slot_bits = 5;
 template <class Entry>
 class PageRuns {
  public:
+  using Few = boost::container::small_vector<Entry, 4 << page_slot_bits>;
+
   [[nodiscard]] bool empty() const { return runs_.empty(); }
   [[nodiscard]] std::size_t size() const { return size_; }
 
@@ -30,6 +34,29 @@ class PageRuns {
     entry.slot = slot_of(page);
     ++size_;
     return *run.insert(first_of(run, page) + static_cast<std::ptrdiff_t>(place), entry);
+  }
+
+  /// Calls `change(page, entries)` for each of these pages, with a Few of its entries to change as it likes.
+  /// That moves the entries of a run once for all its pages. It must not use the table.
+  void edit(PageRun pages, auto change) {
+    Few own;
+    Few all;
+    for (PageId page = pages.first; page < pages.end();) {
+      const auto found = runs_.try_emplace(raw(page) >> page_slot_bits).first;
+      Run& run = found->second;
+      const auto first = first_of(run, page);
+      auto next = first;
+      all.clear();
+      do {
+        const auto begin = std::exchange(next, end_of(next, run.end(), page));
+        own.assign(begin, next);
+        change(page, own);
+        for (const Entry& entry : own) all.emplace_back(entry).slot = slot_of(page);
+        page = PageId{raw(page) + 1};
+      } while (page < pages.end() && slot_of(page) != 0);
+      splice(run, first - run.begin(), next - first, all);
+      if (run.empty()) runs_.erase(found);
+    }
   }
 
   /// Offers the page's entries in order.
@@ -92,6 +119,16 @@ class PageRuns {
     for (auto& [number, run] : runs) {
       for (auto& entry : run) visit(PageId{number << page_slot_bits | entry.slot}, entry);
     }
+  }
+
+  void splice(Run& run, std::ptrdiff_t place, std::ptrdiff_t old, const Few& fresh) {
+    const std::ptrdiff_t more = std::ssize(fresh) - old;
+    if (more > 0 && run.size() + more > run.capacity())
+      run.reserve(run.size() + std::max<std::size_t>(more, spare_room(run)));
+    const auto rest = std::copy_n(fresh.begin(), std::min(old, std::ssize(fresh)), run.begin() + place);
+    more > 0 ? run.insert(rest, fresh.begin() + old, fresh.end()) : run.erase(rest, rest - more);
+    size_ += static_cast<std::size_t>(more);
+    if (run.capacity() > run.size() + spare_room(run)) run.shrink_to_fit();
   }
 
   void remove(Run& run, auto first, auto end, auto& unwanted) {

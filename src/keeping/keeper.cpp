@@ -411,7 +411,7 @@ bool Keeper::on(Peer from, const msg::Save& save) {
   std::deque<Unconfirmed>& saves = unconfirmed_[from];
   // A repeat is no progress, and must not hold up a recall.
   if (kept.shelf.store(save.extent)) kept.saved_at = context_.now;
-  for (const ExtentPage& saved : save.extent.pages) saves.push_back({save.number, saved.page, saved.version});
+  save.extent.for_each_run([&](const VersionRun& run) { saves.push_back({save.number, run}); });
   kept.written = true;
   context_.counters.saves_kept += save.extent.pages.size();
   const msg::Saved answer{from.incarnation, save.number};
@@ -442,18 +442,22 @@ void Keeper::on(Peer from, const msg::Unsettled& unsettled) {
 
 void Keeper::on(Peer /*from*/, const msg::SavedElsewhere& saved) {
   for (const VersionRun& run : saved.versions) {
-    run.for_each([&](PageId page) {
-      const ShardId id = context_.layout.shard_of(page);
-      if (!counts(id)) return;
+    for (VersionRun part{run.first, 0, run.version}; part.end() < run.end();) {
+      part.first = PageId{part.end()};
+      const ShardId id = context_.layout.shard_of(part.first);
+      for (part.pages = 1; part.end() < run.end() && context_.layout.shard_of(PageId{part.end()}) == id;)
+        ++part.pages;
+      if (!counts(id)) continue;
       KeptShard& kept = shard(id);
       const Generation generation = run.version.generation;
+      const auto holds_older = [&](PageId page) { return kept.shelf.holds_older(page, run.version); };
       if (generation < kept.sealed || generation != kept.served.generation ||
-          !kept.shelf.holds_older(page, run.version))
-        return;
+          std::ranges::none_of(PageRun{part.first, part.pages}.pages(), holds_older))
+        continue;
       store_era(id, kept);
-      kept.shelf.list(page, run.version);
-      confirm({0, page, run.version});
-    });
+      if (planted("pin-ignored")) stored_era_.pin = {};
+      kept.shelf.confirm_elsewhere(part, stored_era_);
+    }
   }
 }
 
@@ -464,11 +468,11 @@ void Keeper::take_settled(Peer saver, const Unconfirmed& save) {
 }
 
 void Keeper::confirm(const Unconfirmed& save) {
-  KeptShard& kept = shard(context_.layout.shard_of(save.page));
+  KeptShard& kept = shard(context_.layout.shard_of(save.versions.first));
   // Saves of a replaced generation count as settled without having succeeded.
-  if (keeping_ && save.version.generation >= std::max(kept.sealed, kept.served.generation)) {
+  if (keeping_ && save.versions.version.generation >= std::max(kept.sealed, kept.served.generation)) {
     if (planted("pin-ignored")) stored_era_.pin = {};
-    kept.shelf.confirm(save.page, save.version, stored_era_);
+    kept.shelf.confirm(save.versions, stored_era_);
   }
 }
 

@@ -169,8 +169,7 @@ class Keeper {
   };
   struct Unconfirmed {
     std::uint64_t number = 0;
-    PageId page{};
-    Version version;
+    VersionRun versions;
   };
 
   KeptShard& shard(ShardId id);

@@ -14,17 +14,19 @@ class PassedOver {
 
   /// Three other keepers have stored it.
   void add(NodeId keeper, const msg::Save& save) {
-    std::vector<PageVersion>& list = untold_[keeper];
-    for (const ExtentPage& saved : save.extent.pages) {
-      // A page that is saved again and again needs only its last version of an interval.
-      if (!list.empty() && list.back().page == saved.page && list.back().version < saved.version &&
-          list.back().version.interval == saved.version.interval) {
-        list.pop_back();
-      }
+    Untold& list = untold_[keeper];
+    save.extent.for_each_run([&](const VersionRun& run) {
       // The first replaces nothing.
-      if (saved.version.serial > 1) list.push_back({saved.page, saved.version});
-    }
-    if (list.size() >= most_untold) tell(keeper, list);
+      if (run.version.serial <= 1) return;
+      VersionRun* const last = list.runs.empty() ? nullptr : &list.runs.back();
+      // A page that is saved again and again needs only its last version of an interval.
+      if (last != nullptr && last->first == run.first && last->pages == run.pages &&
+          last->version < run.version && last->version.interval == run.version.interval)
+        return void(*last = run);
+      list.runs.push_back(run);
+      list.pages += run.pages;
+    });
+    if (list.pages >= most_untold) tell(keeper, list);
   }
 
   void tick() {
@@ -37,16 +39,20 @@ class PassedOver {
   /// Each costs the keeper about as much as a look in its index.
   static constexpr std::size_t most_untold = 4096;
 
-  void tell(NodeId keeper, std::vector<PageVersion>& list) {
-    msg::SavedElsewhere news;
-    for (const auto& [page, version] : std::exchange(list, {})) append(news.versions, page, version);
+  struct Untold {
+    std::vector<VersionRun> runs;
+    std::size_t pages = 0;
+  };
+
+  void tell(NodeId keeper, Untold& list) {
+    msg::SavedElsewhere news{std::exchange(list, {}).runs};
     if (!news.versions.empty() && links_.can_keep(keeper))
       links_.post_with_heartbeat(keeper, std::move(news));
   }
 
   const Context& context_;
   Links& links_;
-  std::map<NodeId, std::vector<PageVersion>> untold_;
+  std::map<NodeId, Untold> untold_;
   Time told_at_{};
 };
 

@@ -15,8 +15,20 @@ namespace {
 /// Of one page's unconfirmed versions in one generation and span.
 constexpr std::size_t most_reported = 4;
 
-auto place_of(auto versions, Version version) {
+auto place_of(auto& versions, Version version) {
   return std::ranges::lower_bound(versions, version, std::greater{}, &Shelf::Kept::version);
+}
+
+Version newest_of(const auto& versions) {
+  for (const Shelf::Kept& kept : versions) {
+    if (kept.listed) return kept.version();
+  }
+  return {};
+}
+
+bool any_older(const auto& versions, Version version) {
+  return std::ranges::any_of(
+      versions, [&](const Shelf::Kept& kept) { return kept.handle != Handle{} && kept.version() < version; });
 }
 
 }  // namespace
@@ -27,27 +39,27 @@ const Shelf::Kept* Shelf::find(PageId page, Version version) const {
   return kept == versions.end() || kept->version() != version ? nullptr : &*kept;
 }
 
-Version Shelf::newest(PageId page) const {
-  for (const Kept& kept : pages_.of(page)) {
-    if (kept.listed) return kept.version();
-  }
-  return {};
-}
+Version Shelf::newest(PageId page) const { return newest_of(pages_.of(page)); }
 
-bool Shelf::holds_older(PageId page, Version version) const {
-  return std::ranges::any_of(
-      pages_.of(page), [&](const Kept& kept) { return kept.handle != Handle{} && kept.version() < version; });
+bool Shelf::holds_older(PageId page, Version version) const { return any_older(pages_.of(page), version); }
+
+Shelf::Kept Shelf::fresh(Version version) const {
+  return {.generation = version.generation,
+          .serial = version.serial,
+          .listed = version.generation >= recorded_.generation,
+          .interval = version.interval};
 }
 
 Shelf::Kept& Shelf::entry(PageId page, Version version) {
   const auto versions = pages_.of(page);
   const auto at = place_of(versions, version);
   if (at != versions.end() && at->version() == version) return *at;
-  const Kept fresh{.generation = version.generation,
-                   .serial = version.serial,
-                   .listed = version.generation >= recorded_.generation,
-                   .interval = version.interval};
-  return pages_.insert(page, static_cast<std::size_t>(at - versions.begin()), fresh);
+  return pages_.insert(page, static_cast<std::size_t>(at - versions.begin()), fresh(version));
+}
+
+Shelf::Kept& Shelf::entry(Versions& versions, Version version) const {
+  const auto at = place_of(versions, version);
+  return at != versions.end() && at->version() == version ? *at : *versions.insert(at, fresh(version));
 }
 
 void Shelf::free_bytes(const Kept& kept) {
@@ -56,7 +68,7 @@ void Shelf::free_bytes(const Kept& kept) {
 
 void Shelf::forget(PageId page, const Kept& kept) {
   free_bytes(kept);
-  damaged_.erase({page, kept.version()});
+  if (!damaged_.empty()) damaged_.erase({page, kept.version()});
 }
 
 void Shelf::recover(const Record& record) {
@@ -85,37 +97,56 @@ bool Shelf::store(const Extent& extent) {
     handles.push_back(sound ? kept->handle : Handle{});
   }
   disk_.put(extent, {handles.data(), handles.size()});
-  for (auto handle = handles.begin(); const ExtentPage& saved : extent.pages) {
-    Kept& kept = entry(saved.page, saved.version);
-    if (kept.handle != *handle) free_bytes(kept);
-    kept.handle = *handle++;
-    if (planted("extent-indexed-by-its-first-page")) kept.handle = handles.front();
-    damaged_.erase({saved.page, saved.version});
-  }
+  auto handle = handles.begin();
+  extent.for_each_run([&](const VersionRun& run) {
+    pages_.edit({run.first, run.pages}, [&](PageId page, Versions& versions) {
+      Kept& kept = entry(versions, run.version);
+      if (kept.handle != *handle) free_bytes(kept);
+      kept.handle = *handle++;
+      if (planted("extent-indexed-by-its-first-page")) kept.handle = handles.front();
+      if (!damaged_.empty()) damaged_.erase({page, run.version});
+    });
+  });
   return pages_.size() != known;
 }
 
-void Shelf::confirm(PageId page, Version version, const Era& era) {
-  if (planted("late-snapshot-dropped") && newest(page) > version)
-    return void(pages_.erase_if(page, [&](const Kept& kept) { return kept.version() == version; }));
-  const auto versions = pages_.of(page);
+void Shelf::confirm(const VersionRun& run, const Era& era) {
+  pages_.edit({run.first, run.pages},
+              [&](PageId page, Versions& versions) { confirm(page, versions, run.version, era); });
+}
+
+void Shelf::confirm_elsewhere(const VersionRun& run, const Era& era) {
+  pages_.edit({run.first, run.pages}, [&](PageId page, Versions& versions) {
+    if (!any_older(versions, run.version)) return;
+    entry(versions, run.version);
+    confirm(page, versions, run.version, era);
+  });
+}
+
+void Shelf::confirm(PageId page, Versions& versions, Version version, const Era& era) {
   const auto subject = place_of(versions, version);
   if (subject == versions.end() || subject->version() != version) return;
+  if (planted("late-snapshot-dropped") && newest_of(versions) > version) return void(versions.erase(subject));
   subject->confirmed = true;
   Era told = era;
-  if (planted("two-versions-kept")) told.checkpoint = std::max(era.checkpoint, newest(page).interval);
+  if (planted("two-versions-kept")) told.checkpoint = std::max(era.checkpoint, newest_of(versions).interval);
   const Retention retention{told};
   std::optional<std::uint32_t> covered;
-  pages_.erase_if(page, [&](const Kept& kept) {
+  auto staying = versions.begin();
+  for (const Kept& kept : versions) {
     // A keeper that missed this generation's record cannot tell which older versions that record chose, and
     // so leaves them all.
     const bool comparable =
         kept.listed && (recorded_.generation == version.generation || kept.generation == version.generation);
     const std::uint32_t span = retention.span_of(kept.version());
-    if (comparable && covered == span) return forget(page, kept), true;
+    if (comparable && covered == span) {
+      forget(page, kept);
+      continue;
+    }
     if (comparable && kept.confirmed) covered = span;
-    return false;
-  });
+    *staying++ = kept;
+  }
+  versions.erase(staying, versions.end());
 }
 
 bool Shelf::note_load(const PageVersion& subject, bool sound) {

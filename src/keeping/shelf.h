@@ -41,10 +41,10 @@ class Shelf {
 
   /// False if it knew of all those versions already.
   bool store(const Extent& extent);
-  /// Notes a version whose bytes are elsewhere.
-  void list(PageId page, Version version) { entry(page, version); }
-  /// The version is on three keepers, so those that it makes needless can go.
-  void confirm(PageId page, Version version, const Era& era);
+  /// Those versions are on three keepers, so the ones that they make needless can go.
+  void confirm(const VersionRun& run, const Era& era);
+  /// The same if this keeper is none of the three. It notes them for the pages of which it holds older ones.
+  void confirm_elsewhere(const VersionRun& run, const Era& era);
   /// Notes how a load went. A damaged copy counts as none, but the fault may pass, so it is erased only as a
   /// sound one would be, or once the version is stored again. True if it is newly damaged.
   bool note_load(const PageVersion& subject, bool sound);
@@ -57,7 +57,12 @@ class Shelf {
   void report(msg::Sealed& sealed, const Era& era = {}) const;
 
  private:
+  using Versions = PageRuns<Kept>::Few;
+
+  [[nodiscard]] Kept fresh(Version version) const;
   Kept& entry(PageId page, Version version);
+  Kept& entry(Versions& versions, Version version) const;
+  void confirm(PageId page, Versions& versions, Version version, const Era& era);
   void free_bytes(const Kept& kept);
   void forget(PageId page, const Kept& kept);
   void forget_erased_damage();

@@ -60,6 +60,25 @@ TEST(LargeRanks, SteadyCheckpointsSplitNoRunAndFaultOnNone) {
   EXPECT_EQ(story.counters().local_faults, steady.local_faults);
 }
 
+TEST(LargeRanks, FieldsThatAreWrittenInTurnsStayOpen) {
+  LargeStory story{wide};
+  story.start();
+  Counters steady;
+  for (std::uint64_t step = 1; step <= 12; ++step) {
+    if (step == 7) steady = story.counters();
+    story.fill({PageId{step % 2 * 256}, 128}, 1000 * step);
+    story.wait(50ms);
+    ASSERT_TRUE(story.all_call(story.ranks, checkpoint(step)));
+  }
+  EXPECT_EQ(story.counters().local_faults, steady.local_faults);
+  story.fill({PageId{0}, 384}, 7);
+  const std::uint64_t loaded = story.counters().pages_loaded;
+  ASSERT_EQ(story.resume({NodeId{0}, NodeId{1}}), 12U);
+  EXPECT_EQ(story.load_at(0, {PageId{100}, 0}), 12100U);
+  EXPECT_EQ(story.load_at(0, {PageId{300}, 0}), 11300U);
+  EXPECT_LE(story.counters().pages_loaded, loaded + 1);  // The job record.
+}
+
 TEST(LargeRanks, FillIsGivenNoPageThatIsStoredOrAnothers) {
   for (const bool stored : {false, true}) {
     SCOPED_TRACE(stored);
