@@ -13,8 +13,14 @@ constexpr std::size_t gathered_a_turn = 1024;
 
 }  // namespace
 
+void SaveQueue::recall(const Page& run) {
+  const ShardId shard = context_.layout.shard_of(run.id);
+  if (recalls_.empty() || recalls_.back().shard != shard) recalls_.push_back({shard});
+  recalls_.back().runs.push_back(run.pages());
+}
+
 void SaveQueue::forfeit(ShardId shard) {
-  std::erase_if(recalled_, [&](PageRun run) { return context_.layout.shard_of(run.first) == shard; });
+  std::erase_if(recalls_, [&](const Recall& recall) { return recall.shard == shard; });
 }
 
 void SaveQueue::begin_turn() {
@@ -41,18 +47,31 @@ bool SaveQueue::take(Page& page, std::vector<Page*>& lot) {
   return true;
 }
 
+bool SaveQueue::take_next(Recall& recall, std::vector<Page*>& lot) {
+  if (recall.runs.empty()) return false;
+  PageRun& run = recall.runs.front();
+  Page* const page = table_.peek(run.first);
+  const PageId end = page != nullptr ? page->pages().end() : PageId{raw(run.first) + 1};
+  if (page != nullptr && page->dirty() && std::ranges::count(lot, page) == 0 && !take(*page, lot))
+    return false;
+  end < run.end() ? void(run = PageRun::between(end, run.end())) : recall.runs.pop_front();
+  return true;
+}
+
+// A shard that an outsider waits for has come out of its turn, and so last. The others get a run in each lot
+// by turns, since keepers give up a tenant whose saves have stopped.
 bool SaveQueue::take_recalled() {
   std::vector<Page*> lot;
-  bool any = false;
-  for (; !recalled_.empty(); any = true) {
-    PageRun& run = recalled_.front();
-    Page* const page = table_.peek(run.first);
-    const PageId end = page != nullptr ? page->pages().end() : PageId{raw(run.first) + 1};
-    if (page != nullptr && page->dirty() && std::ranges::count(lot, page) == 0 && !take(*page, lot)) break;
-    end < run.end() ? void(run = PageRun::between(end, run.end())) : recalled_.pop_front();
+  if (recalls_.empty() || !take_next(recalls_[lots_ % recalls_.size()], lot)) return false;
+  ++lots_;
+  for (Recall& recall : recalls_ | std::views::reverse) {
+    while (take_next(recall, lot)) {
+    }
+    if (!recall.runs.empty()) break;
   }
+  std::erase_if(recalls_, [](const Recall& recall) { return recall.runs.empty(); });
   cut(lot, true);
-  return any;
+  return true;
 }
 
 bool SaveQueue::take_oldest() {

@@ -18,7 +18,7 @@ class SaveQueue {
         cutter_(cutter) {}
 
   /// For a dirty run of a shard that is being given up. Those go first.
-  void recall(const Page& run) { recalled_.push_back(run.pages()); }
+  void recall(const Page& run);
   void forfeit(ShardId shard);
 
   void begin_turn();
@@ -26,8 +26,15 @@ class SaveQueue {
   bool advance();
 
  private:
+  struct Recall {
+    ShardId shard{};
+    std::deque<PageRun> runs;
+  };
+
   /// False if the record must wait for a later turn.
   bool take(Page& page, std::vector<Page*>& lot);
+  /// False if it has none left, or the next must wait.
+  bool take_next(Recall& recall, std::vector<Page*>& lot);
   bool take_recalled();
   bool take_oldest();
   void cut(std::vector<Page*>& lot, bool recalled);
@@ -40,7 +47,8 @@ class SaveQueue {
   LocalWork& local_;
   const Release& release_;
   Cutter& cutter_;
-  std::deque<PageRun> recalled_;
+  std::vector<Recall> recalls_;  ///< The newest last.
+  std::size_t lots_ = 0;
   std::uint64_t taken_through_ = 0;  ///< Both are places in the order of dirty pages.
   std::uint64_t gathered_through_ = 0;
   std::size_t wakes_left_ = 0;  ///< In this turn,

@@ -25,6 +25,14 @@ TEST(PageRuns, BehavesLikeAListForEachPage) {
     if (step % 1000 == 0) {
       runs.erase_if([&](const Entry& entry) { return unwanted(entry.value); });
       for (auto& [other, values] : model) std::erase_if(values, unwanted);
+    } else if (step % 10 == 0) {
+      runs.edit({page, 1 + random() % 50}, [&](PageId edited, auto& entries) {
+        std::vector<unsigned>& values = model[edited];
+        ASSERT_TRUE(std::ranges::equal(entries, values, {}, &Entry::value)) << step;
+        values.resize(random() % 4, step);
+        entries.clear();
+        for (const unsigned value : values) entries.push_back({.value = value});
+      });
     } else if (random() % 2 == 0) {
       const std::size_t place = random() % (list.size() + 1);
       runs.insert(page, place, {.value = step});
