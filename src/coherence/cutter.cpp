@@ -67,6 +67,8 @@ void Cutter::cut(std::span<Page* const> records, Pays pays, const std::function<
 }
 
 void Cutter::pack(Stripe& stripe, Packer& packer) const {
+  // All threads allocate under one lock.
+  stripe.found.reserve(raw(stripe.records.back()->pages().end()) - raw(stripe.records.front()->id));
   for (const Page* const record : stripe.records) {
     for (const PageId id : record->pages().pages()) {
       const PageBytes& bytes = context_.ports.memory.bytes(id);

@@ -7,6 +7,8 @@ namespace {
 
 /// Nothing is watched if saving takes less than this part of the time between checkpoints.
 constexpr int least_part_of_gap = 8;
+/// With more, the node and its helpers keep taking some rank's core, and all the others wait for that one.
+constexpr std::size_t most_ranks = 4;
 constexpr int looks_a_gap = 64;
 /// These keep the looks to a few percent of a core.
 constexpr Duration least_pause = std::chrono::microseconds{200};
@@ -63,7 +65,7 @@ void EarlySaves::note_cut(bool blocks) {
 void EarlySaves::note_thaw(std::span<const PageRun> reopened) {
   gap_ = cut_at_ - std::exchange(thawed_at_, context_.now);
   const Duration saving = context_.now - std::exchange(first_save_at_, never);
-  const bool worthwhile = blocks_ && saving >= gap_ / least_part_of_gap;
+  const bool worthwhile = blocks_ && context_.ranks_here <= most_ranks && saving >= gap_ / least_part_of_gap;
   if ((!worthwhile && !context_.settings.rash_early_saves) || !context_.settings.tuning.prefetch) return;
   const auto watch = [&](PageRun run) {
     if (run.count == 0) return;
