@@ -1,9 +1,9 @@
-/* The programs of bench/large/run.
- *   private MEBIBYTES   Fills so much private memory, and times passes over it.
- *   rank MEBIBYTES      The same in the block, as a job's rank. It then takes a checkpoint, says "dirty" after a
- *                       further pass, and goes on with passes until the file $STOP exists.
- *   outsider MEBIBYTES  Reads random pages of those by call until then, and gives its longest wait.
- * Each prints lines of a name and seconds. The cells are a smooth field, which packs to about a third. */
+/* The programs of bench/large/run. Each takes a size in MiB, and prints lines of a name and seconds.
+ *   private   Fills so much private memory, and times passes over it.
+ *   rank      The same in the block, as a job's rank. It then takes a checkpoint, says "dirty" after a
+ *             further pass, and goes on with passes until the file $STOP exists.
+ *   outsider  Reads random pages of those by call until then, and gives its longest wait.
+ * The cells are a smooth field, which packs to about a third. */
 #include <fdsm.h>
 #include <stdio.h>
 #include <stdlib.h>
