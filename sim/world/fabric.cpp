@@ -102,6 +102,9 @@ void Fabric::carry(Ends ends, Batch batch, Duration extra) {
   }
   Time arrival = std::max(world_.now(), link.stalled_until) + conditions.latency / 2 +
                  world_.random.scaled(4 * conditions.latency);
+  const auto machine = [this](NodeId node) { return cluster_.hosts().at(raw(node)).machine; };
+  if (conditions.distance != Duration{} && machine(ends.first) != machine(ends.second))
+    arrival += conditions.distance;
   if (!conditions.reorders) arrival = link.last_arrival = std::max(arrival, link.last_arrival);
   world_.after(arrival + extra - world_.now(),
                [this, ends, &link, connection = link.connection, batch = std::move(batch)]() mutable {

@@ -22,6 +22,7 @@ inline constexpr std::size_t index_of = boost::mp11::mp_find<Message, Kind>::val
 
 struct Conditions {
   Duration latency = 100us;
+  Duration distance{};  ///< What a packet takes on top of that, from one machine to another.
   bool reorders = false;
   std::uint64_t loss_percent = 0;
   std::uint64_t repeat_percent = 0;

@@ -12,6 +12,8 @@ constexpr std::uint8_t hops_before_tail = 6;
 constexpr std::uint64_t handoffs_a_report = 8;
 /// A page that has moved no more often may stay for good.
 constexpr std::uint64_t settling_handoffs = 2;
+/// By then a press has been to the steward, and to the owner that it knew of.
+constexpr std::uint8_t hops_of_a_press = 4;
 constexpr std::size_t most_tails = 4096;
 /// A page that left this recently is probably still where it went.
 constexpr Duration fresh_handoff = std::chrono::milliseconds{1};
@@ -37,8 +39,12 @@ void Router::send(const Page& page, const Tenancy& tenancy, msg::Request request
   to_steward = to_steward && tenancy.view.steward != context_.self;
   request.via_steward = request.via_steward || to_steward || tenancy.view.steward == context_.self;
   request.epoch = to_steward ? 0 : page.epoch;
+  pass(to_steward ? tenancy.view.steward : page.probable_owner, std::move(request));
+}
+
+void Router::pass(Peer to, msg::Request request) {
   if (request.hops < UINT8_MAX) ++request.hops;
-  links_.send(to_steward ? tenancy.view.steward : page.probable_owner, std::move(request));
+  links_.send(to, std::move(request));
 }
 
 void Router::start(Page& page, const Tenancy& tenancy, msg::Request request) {
@@ -57,12 +63,18 @@ void Router::launch(Page& page, const Tenancy& tenancy, msg::Request request) {
   const bool had_turn = request.kind == msg::Request::Kind::own &&
                         context_.now - page.hints.touched_at < context_.lease_over(10);
   if (had_turn && (send_into_line(page, request) || send_to_tail(page, request))) return;
+  const bool stewards = tenancy.view.steward == context_.self;
+  if (planted("leader-is-lined-up-again") && stewards && line_up(page, request)) return;
   if (trusted && page.probable_owner != Peer{}) return send(page, tenancy, std::move(request), false);
   const Peer likely = guess_owner(page, request);
-  if (likely == Peer{} || links_.silent(likely)) return send(page, tenancy, std::move(request), true);
-  ++request.hops;
+  if (likely == Peer{} || links_.silent(likely)) {
+    // Not before a guess, which may bring the request back to be lined up behind those that wait for it.
+    if (!(stewards ? line_up(page, request) : gather(tenancy, request)))
+      send(page, tenancy, std::move(request), true);
+    return;
+  }
   request.via_steward = likely == tenancy.view.steward;
-  links_.send(likely, std::move(request));
+  pass(likely, std::move(request));
 }
 
 // Neighbouring pages tend to have one owner, and to move together. Whoever has owned one in this generation
@@ -83,19 +95,52 @@ bool Router::spares_steward(const Page& page, const msg::Request& request) const
 }
 
 void Router::forward(Page& page, const Tenancy& tenancy, msg::Request request) {
-  // Epoch zero is the steward's, so anywhere else the request is a wrong guess.
+  // Epoch zero is the steward's, so anywhere else the request is a wrong guess, or for a door.
   if (request.epoch == 0 && tenancy.view.steward != context_.self) {
-    send(page, tenancy, std::move(request), true);
+    if (!gather(tenancy, request)) send(page, tenancy, std::move(request), true);
     return table_.wake(page);
   }
   if (page.epoch <= request.epoch || page.probable_owner == context_.self || page.probable_owner == Peer{} ||
       may_wait_here(page, request)) {
     return page.traffic().parked.push_back(std::move(request));
   }
-  if (request.hops >= hops_before_tail && send_to_tail(page, request)) return;
-  const bool shortcut = !request.via_steward && request.hops >= hops_before_steward;
-  send(page, tenancy, std::move(request), shortcut);
   table_.wake(page);
+  // Nothing answers a press, so it could chase a page for ever. Its sender repeats it.
+  if (request.kind == msg::Request::Kind::press && request.hops >= hops_of_a_press &&
+      context_.now - page.hints.touched_at < fresh_handoff + 2 * context_.distance() &&
+      !planted("press-chases-the-page"))
+    return;
+  if (request.epoch == 0 && line_up(page, request)) return;
+  if (request.hops >= hops_before_tail && send_to_tail(page, request)) return;
+  const bool at_hand = usher_.takes(request) && context_.same_machine(page.probable_owner.node);
+  const bool shortcut = !request.via_steward && request.hops >= hops_before_steward && !at_hand;
+  send(page, tenancy, std::move(request), shortcut);
+}
+
+// A leader's request never has epoch zero again, since it has been by the steward. A follower's may.
+bool Router::line_up(Page& page, msg::Request& request) {
+  if (page.epoch == 0 || !usher_.takes(request)) return false;
+  const auto [leader, follows] = usher_.place(page, request);
+  request.via_steward = true;
+  if (!leader || links_.silent(leader->writer)) return false;
+  request.via_steward = !follows;
+  request.epoch = planted("waits-for-the-stewards-epoch") ? page.epoch : leader->epoch;
+  // What the steward knows of later epochs would send the request on.
+  if (leader->writer == context_.self) return page.traffic().parked.push_back(std::move(request)), true;
+  return pass(leader->writer, std::move(request)), true;
+}
+
+bool Router::gather(const Tenancy& tenancy, msg::Request& request) {
+  const std::optional<Peer> door = usher_.door(request.subject);
+  if (!door || !usher_.takes(request) || !context_.same_machine(request.from.peer.node) ||
+      context_.same_machine(tenancy.view.steward.node))
+    return false;
+  if (*door != context_.self && *door != request.from.peer && !links_.silent(*door))
+    return pass(*door, std::move(request)), true;
+  const auto leader = usher_.gather(request);
+  if (!leader || links_.silent(leader->writer)) return false;
+  request.epoch = leader->epoch;
+  return pass(leader->writer, std::move(request)), true;
 }
 
 const Router::Tail* Router::tail_for(const Page& page, const msg::Request& request) const {
@@ -103,7 +148,7 @@ const Router::Tail* Router::tail_for(const Page& page, const msg::Request& reque
   if (request.urge.guess || request.kind == msg::Request::Kind::press) return nullptr;
   const auto tail = tails_.find(page.id);
   const bool current = tail != tails_.end() && tail->second.generation == request.subject.generation &&
-                       tail->second.epoch == page.epoch;
+                       tail->second.epoch == page.epoch && request.urge.meeting <= tail->second.meeting;
   return current ? &tail->second : nullptr;
 }
 
@@ -111,9 +156,7 @@ bool Router::send_to_tail(const Page& page, msg::Request& request) {
   const Tail* tail = tail_for(page, request);
   if (tail == nullptr) return false;
   request.epoch = page.epoch;
-  ++request.hops;
-  links_.send(tail->writer, std::move(request));
-  return true;
+  return pass(tail->writer, std::move(request)), true;
 }
 
 bool Router::send_into_line(const Page& page, msg::Request& request) {
@@ -122,9 +165,7 @@ bool Router::send_into_line(const Page& page, msg::Request& request) {
   // The epoch that it owned the page in, so that it can pass the request on if it does not come back itself.
   request.epoch = page.epoch - 1 - context_.settings.line_lead;
   request.in_line = true;
-  ++request.hops;
-  links_.send(tail->ahead, std::move(request));
-  return true;
+  return pass(tail->ahead, std::move(request)), true;
 }
 
 // Each wait leads to an earlier turn, so there is no cycle, and the earliest request is bound for the queue.
@@ -136,6 +177,10 @@ bool Router::may_wait_here(Page& page, const msg::Request& request) {
 
 bool Router::waited_at_tail(const msg::Request& request, std::uint64_t epoch) {
   return request.epoch < epoch && !request.in_line;
+}
+
+std::uint64_t Router::waits_since(const msg::Request& request) {
+  return std::max(request.epoch, request.kind == msg::Request::Kind::own ? request.last_seen : 0);
 }
 
 std::vector<Peer> Router::note_handoff(Page& page, const msg::Request& first) {
@@ -155,7 +200,7 @@ std::vector<Peer> Router::note_handoff(Page& page, const msg::Request& first) {
   const Peer ahead = crowd && before.size() == lead ? before.front() : Peer{};
   if (last == queue.rend() && ahead == Peer{}) return {};
   if (tails_.size() >= most_tails) tails_.clear();
-  tails_[page.id] = {first.subject.generation, page.epoch + 1,
+  tails_[page.id] = {first.subject.generation, page.epoch + 1, first.urge.meeting,
                      last != queue.rend() ? last->from.peer : first.from.peer, ahead};
   if (!crowd) return {};
   if (before.size() >= lead) before.erase(before.begin());
@@ -181,10 +226,21 @@ void Router::answered(Page& page, Peer owner, std::uint64_t epoch, std::uint8_t 
 void Router::granted(Page& page, Peer grantor, const msg::Grant& grant) {
   const bool first_contact = page.probable_owner == Peer{};
   PageTable::Shard& shard = table_.shard_of(page);
+  // Writers that take turns find the page through the steward, whoever had it last time.
+  bool in_turn = false;
+  usher_.note_writer(grant.subject, grantor);
+  for (const auto* waiting : {&grant.queue, &std::as_const(page.traffic().parked)}) {
+    if (waiting->empty() || context_.one_machine()) continue;
+    for (const msg::Request& request : *waiting) {
+      if (request.from.peer == grantor || !usher_.takes(request)) continue;
+      in_turn = true;
+      usher_.note_writer(grant.subject, request.from.peer);
+    }
+  }
   if (grant.serial != 0) {
     // Judged by what was known at the request, since a run's pages would otherwise vouch for each other.
     // A page that comes with a queue was elsewhere then.
-    shard.usual_grantor_trusted = page.traffic().likely_grantor == grantor && grant.queue.empty();
+    shard.usual_grantor_trusted = page.traffic().likely_grantor == grantor && grant.queue.empty() && !in_turn;
     shard.usual_grantor = grantor;
     // Pages that go from writer to writer say nothing of those that stay.
     grant.epoch > settling_handoffs ? note_answer(page, grantor, grant.epoch - 1, grant.hops)
@@ -192,7 +248,7 @@ void Router::granted(Page& page, Peer grantor, const msg::Grant& grant) {
   }
   // A page that moves earns trust only by coming back from where it went. A steward's hint is right now and
   // then by chance.
-  if (first_contact || (shard.usual_grantor_trusted && grant.epoch != page.last_turn + 1))
+  if (first_contact || in_turn || (shard.usual_grantor_trusted && grant.epoch != page.last_turn + 1))
     page.hints.owner_trusted = false;
 }
 

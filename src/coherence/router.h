@@ -7,6 +7,7 @@
 #pragma once
 
 #include "coherence/frames.h"
+#include "coherence/usher.h"
 #include "keeping/keeper.h"
 #include "keeping/tenancies.h"
 
@@ -30,6 +31,8 @@ class Router {
   [[nodiscard]] std::vector<Peer> note_handoff(Page& page, const msg::Request& first);
   /// Whether a parked request came to wait behind this node, rather than overtook its grant for that epoch.
   [[nodiscard]] static bool waited_at_tail(const msg::Request& request, std::uint64_t epoch);
+  /// An epoch no later than the one in which the request began to wait where it is.
+  [[nodiscard]] static std::uint64_t waits_since(const msg::Request& request);
   /// One of this node's requests was answered by that owner.
   void answered(Page& page, Peer owner, std::uint64_t epoch, std::uint8_t hops);
   /// The same for a grant, which may have come unasked.
@@ -44,6 +47,11 @@ class Router {
   bool send_to_tail(const Page& page, msg::Request& request);
   /// True if a crowd is taking turns, and the request has gone to wait at a writer that is a little ahead.
   bool send_into_line(const Page& page, msg::Request& request);
+  /// At the steward. True if the request has gone to wait at a writer that asked earlier.
+  bool line_up(Page& page, msg::Request& request);
+  /// For a request that is bound for the steward. True if it has gone to a node of this machine instead.
+  bool gather(const Tenancy& tenancy, msg::Request& request);
+  void pass(Peer to, msg::Request request);
   /// Who is likely to have the page, by its neighbours. No peer if nobody is.
   [[nodiscard]] Peer guess_owner(Page& page, const msg::Request& request);
   void note_answer(Page& page, Peer owner, std::uint64_t epoch, std::uint8_t hops);
@@ -52,8 +60,9 @@ class Router {
   struct Tail {
     Generation generation{};
     std::uint64_t epoch = 0;
-    Peer writer;  ///< The last in the queue then, so it owns the page in a later epoch.
-    Peer ahead;   ///< In a crowd: the owner `line_lead` turns before this node.
+    std::uint64_t meeting = 0;  ///< After the next, that queue is long gone.
+    Peer writer;                ///< The last in the queue then, so it owns the page in a later epoch.
+    Peer ahead;                 ///< In a crowd: the owner `line_lead` turns before this node.
   };
   /// Null unless this node handed the page on with writers in its queue, and knows of no later epoch.
   [[nodiscard]] const Tail* tail_for(const Page& page, const msg::Request& request) const;
@@ -64,6 +73,7 @@ class Router {
   PageTable& table_;
   Frames& frames_;
   boost::unordered_flat_map<PageId, Tail> tails_;
+  Usher usher_{context_};
   std::uint64_t last_serial_ = 0;
 };
 

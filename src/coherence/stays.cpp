@@ -1,5 +1,7 @@
 #include "coherence/stays.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -134,6 +136,25 @@ bool Stays::has_room_for(Page& page) {
   return false;
 }
 
+// A writer passes only those that began to wait after its last turn, so none waits for two turns of another.
+// Tickets and plans put several pages in one order, which must be the same at every owner.
+void Stays::prefer_this_machine(Page& page) {
+  auto& queue = page.traffic().queue;
+  std::uint64_t longest_wait = UINT64_MAX;
+  for (auto request = queue.begin(); request != queue.end(); ++request) {
+    if (request->kind != Kind::own || request->from.peer == context_.self || request->urge.ticket != 0)
+      return;
+    if (request->urge.guess && (request == queue.begin() || request->urge.awaited)) return;
+    if (context_.same_machine(request->from.peer.node) && !request->urge.guess) {
+      if (request == queue.begin()) return;
+      const bool fair = request->last_seen <= longest_wait || planted("machine-keeps-the-page");
+      if (fair && keep_until(page, *request) <= context_.now)
+        return void(std::rotate(queue.begin(), request, request + 1));
+    }
+    if (!request->urge.guess) longest_wait = std::min(longest_wait, Router::waits_since(*request));
+  }
+}
+
 // Advice may say when the page leaves, but not to whom: requests that are needed keep their order.
 bool Stays::admit(Page& page) {
   auto& queue = page.traffic().queue;
@@ -165,6 +186,7 @@ bool Stays::admit(Page& page) {
   for (auto passed = queue.begin(); passed != chosen; ++passed)
     passed->urge.guess = ++passed->urge.passes < most_passes;
   std::rotate(queue.begin(), chosen, chosen + 1);
+  prefer_this_machine(page);
   return true;
 }
 

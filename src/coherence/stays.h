@@ -32,6 +32,8 @@ class Stays {
   void forget_waits(Page& page);
 
  private:
+  /// Brings a writer of this machine to the front of the queue, if that is fair to those that it passes.
+  void prefer_this_machine(Page& page);
   [[nodiscard]] Time keep_until(Page& page, msg::Request& request);
   /// The same for the place that this node's own programs have in the queue.
   [[nodiscard]] Time keep_shut_until(Page& page, Urge& urge);

@@ -35,11 +35,21 @@ constexpr int level_shift = 17;
 /// For readers, and rivals that have no script: after all writers, except those that have proved late.
 constexpr std::uint32_t last_of_first_level = (1U << level_shift) - 1;
 
-std::uint32_t place_in_order(NodeId node, bool reversed) {
+/// The machine's number has the low bits, so that once they are mirrored its nodes follow each other.
+std::uint16_t place_in_order(const Context& context) {
+  const auto hosts = std::span(context.hosts);
+  const std::size_t self = raw(context.self.node);
+  std::size_t number = self;
+  if (self < hosts.size()) {
+    const auto mates = std::ranges::count(hosts.first(self), hosts[self].machine, &Host::machine);
+    const int bits = static_cast<int>(std::bit_width(std::ranges::max(hosts, {}, &Host::machine).machine));
+    if (bits < 16 && mates << bits <= UINT16_MAX)
+      number = static_cast<std::size_t>(mates) << bits | hosts[self].machine;
+  }
   std::uint16_t mirrored = 0;
   for (int bit = 0; bit < 16; ++bit)
-    mirrored = static_cast<std::uint16_t>(mirrored << 1 | (raw(node) >> bit & 1));
-  return 1U + (reversed ? UINT16_MAX - mirrored : mirrored);
+    mirrored = static_cast<std::uint16_t>(mirrored << 1 | (number >> bit & 1));
+  return mirrored;
 }
 
 }  // namespace
@@ -48,11 +58,12 @@ std::uint32_t Reservations::precedence(std::optional<std::size_t> position) cons
   if (!scripts_.follows_meeting() || lines_.empty()) return 0;
   if (position && lines_[*position].access == Access::read) return last_of_first_level;
   const std::uint32_t level = position ? lines_[*position].level : 0;
-  return level << level_shift | place_in_order(advice_.context().self.node, scripts_.odd_visit());
+  return level << level_shift | (1U + (scripts_.odd_visit() ? UINT16_MAX - *place_ : *place_));
 }
 
 void Reservations::begin(std::uint64_t meeting) {
   meeting_ = meeting;
+  if (!place_) place_ = place_in_order(advice_.context());
   lines_ = scripts_.lines();
   slots_.assign(lines_.size(), {});
   for (std::size_t position = 0; position < lines_.size(); ++position) {
@@ -213,7 +224,9 @@ bool Reservations::out_of_order(std::size_t position, std::size_t rival) const {
 Time Reservations::yield(std::size_t position, const Rival& rival) {
   if (!rival.takes || std::exchange(slots_[position].leaving, true)) return {};
   leaving_.push_back(position);
-  if (rival.urge.needed()) scripts_.waste(1);
+  // A rival that has yet to come to the meeting would have taken the page without any script.
+  if (rival.urge.needed() && (lines_[position].now.fetched || rival.urge.meeting >= meeting_))
+    scripts_.waste(1);
   return {};
 }
 

@@ -2,9 +2,9 @@
 // Each request carries a precedence, and a page stays until its process has passed it, unless a rival with a
 // lower one asks. So ranks form a pipeline if the pages are many, and go one after another if they are few.
 //
-// Ranks with neighbouring numbers are far apart in that order, which keeps the chains short. It is reversed
-// each time round, so that the last writer, who has the page, goes first. A rank that keeps a rival waiting
-// and does not use the page goes after that rival for a while.
+// A machine's ranks follow each other in that order. Otherwise neighbours are far apart, which keeps the
+// chains short. It is reversed each time round, so that the last writer, who has the page, goes first. A rank
+// that keeps a rival waiting and does not use the page goes after that rival for a while.
 #pragma once
 
 #include <deque>
@@ -88,6 +88,7 @@ class Reservations {
   Scripts& scripts_;
   std::span<Line> lines_;
   std::vector<Slot> slots_;
+  std::optional<std::uint16_t> place_;
   std::uint64_t meeting_ = 0;
   std::size_t reached_ = 0;
   std::uint32_t begun_ = 0;

@@ -1,0 +1,190 @@
+// Pages that ranks on several machines update in turn.
+#include <random>
+
+#include "story.h"
+
+namespace fdsm::sim::in_turn {
+namespace {
+
+constexpr Duration trip = 4ms;
+
+std::vector<Host> hosts_of(const std::vector<std::uint32_t>& nodes_of_machines) {
+  std::vector<Host> hosts;
+  for (std::uint32_t machine = 0; machine < nodes_of_machines.size(); ++machine)
+    hosts.insert(hosts.end(), nodes_of_machines[machine], {.domain = machine, .machine = machine});
+  return hosts;
+}
+
+/// A rank on every node, and what their page does.
+struct Job {
+  Job(const std::vector<std::uint32_t>& nodes_of_machines, std::uint64_t seed)
+      : hosts(hosts_of(nodes_of_machines)), story(hosts, seed, 1), random(seed) {
+    story.fabric().conditions.latency = 10us;
+    story.fabric().conditions.distance = trip;
+    std::vector<NodeId> nodes;
+    for (const Machine& machine : story.cluster().machines()) nodes.push_back(machine.id());
+    ranks = story.start_job(nodes);
+    EXPECT_TRUE(story.all_call(ranks, restore(), 10s));
+    story.lose([this](NodeId from, NodeId to, const Batch& batch) {
+      if (hosts[raw(from)].machine == hosts[raw(to)].machine) return false;
+      for (const Message& message : batch.numbered) {
+        const auto* request = std::get_if<msg::Request>(&message);
+        far_requests += request != nullptr && request->subject.page == Story::word.page ? 1 : 0;
+        far_handoffs += std::holds_alternative<msg::Grant>(message) ? 1 : 0;
+      }
+      return false;
+    });
+  }
+
+  /// When the ranks' work of that round ends, however they have left the barrier.
+  Time begins(std::uint64_t round) { return ends.try_emplace(round, story.now() + 10 * trip).first->second; }
+
+  std::vector<Host> hosts;
+  std::map<std::uint64_t, Time> ends;
+  std::vector<NodeId> turns;
+  std::ptrdiff_t most_passes = 0;  ///< The most turns that one rank had while another waited.
+  std::size_t far_handoffs = 0;
+  std::size_t far_requests = 0;
+  std::size_t rounds = 0;
+  Time began = never;
+  Duration adding{};  ///< From each round's first fault to its last store.
+  Story story;
+  std::mt19937_64 random;
+  std::vector<Process*> ranks;
+};
+
+void note_turn(Job& job, Process& rank, const Mapped& page, std::size_t turns_before) {
+  rank.store(Story::word, word_of(page.bytes, Story::word.word) + 1);
+  const auto meanwhile = std::span(job.turns).subspan(turns_before);
+  for (const NodeId other : meanwhile)
+    job.most_passes = std::max(job.most_passes, std::ranges::count(meanwhile, other));
+  job.turns.push_back(rank.machine().id());
+}
+
+/// Each adds one, within `skew` of the others. They meet, and the first takes the sum.
+/// A script plans the store, unless a wait comes between it and the barrier.
+Task add_up(Job& job, Process& rank, Duration skew, bool planned) {
+  for (std::uint64_t round = 1;; ++round) {
+    co_await rank.call(call::Barrier{.site = 1});
+    if (!planned) co_await rank.call(call::Wait{.page = PageId{9}});
+    co_await rank.sleep(job.begins(round) - job.story.now() + skew * (job.random() % 100) / 100);
+    job.began = std::min(job.began, job.story.now());
+    const std::size_t before = job.turns.size();
+    note_turn(job, rank, co_await rank.touch(Story::word.page, Access::write), before);
+    if (job.turns.size() % job.ranks.size() == 0)
+      job.adding += job.story.now() - std::exchange(job.began, never);
+    co_await rank.call(call::Barrier{.site = 2});
+    if (&rank != job.ranks.front()) continue;
+    const Mapped page = co_await rank.touch(Story::word.page, Access::write);
+    EXPECT_EQ(word_of(page.bytes, Story::word.word), round * job.ranks.size());
+    rank.store({Story::word.page, 1}, round);
+    ++job.rounds;
+  }
+}
+
+class DrawnMachines : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  static constexpr std::size_t rounds = 8;
+
+  static std::vector<std::uint32_t> draw() {
+    std::mt19937_64 random{GetParam()};
+    std::vector<std::uint32_t> machines(5 + random() % 8);
+    for (std::uint32_t& nodes : machines) nodes = 1 + random() % 4;
+    return machines;
+  }
+
+  /// Counts those that follow the first few.
+  void run_rounds(bool planned) {
+    for (Process* rank : job.ranks) rank->start_thread(add_up(job, *rank, trip, planned));
+    ASSERT_TRUE(job.story.wait_until([&] { return job.rounds == 3; }, 20s));
+    job.far_handoffs = job.far_requests = 0;
+    job.adding = {};
+    ASSERT_TRUE(job.story.wait_until([&] { return job.rounds == 3 + rounds; }, 20s));
+    // It starts at the first rank and returns there, and a late rank may bring it to a machine again.
+    EXPECT_LE(job.far_handoffs, rounds * (machines + 3));
+    EXPECT_LE(job.adding / trip, rounds * (machines + 4));
+    EXPECT_EQ(job.most_passes, 1);
+  }
+
+  std::size_t machines = draw().size();
+  Job job{draw(), GetParam()};
+};
+
+INSTANTIATE_TEST_SUITE_P(Turns, DrawnMachines, testing::Range<std::uint64_t>(1, 7));
+
+TEST_P(DrawnMachines, APageThatAllAddToTakesOneTripAMachine) {
+  run_rounds(false);
+  EXPECT_LE(job.far_requests, rounds * (3 * machines + 4));
+}
+
+TEST_P(DrawnMachines, APlannedPageTakesOneTripAMachine) {
+  run_rounds(true);
+  EXPECT_LE(job.far_requests, rounds * 7 * job.ranks.size());
+}
+
+/// It never meets the others, and stays away for up to so long. Unless it `waits`, its node takes tickets.
+Task keep_adding(Job& job, Process& rank, Duration longest, bool waits) {
+  for (;;) {
+    const std::size_t before = job.turns.size();
+    note_turn(job, rank, co_await rank.touch(Story::word.page, Access::write), before);
+    if (waits) co_await rank.call(call::Wait{.page = PageId{9}});
+    co_await rank.sleep(1ms + longest * (job.random() % 100) / 100);
+  }
+}
+
+void expect_fair_turns(Job& job, Duration away, bool waits) {
+  const std::size_t ranks = job.ranks.size();
+  for (Process* rank : std::span(job.ranks).subspan(1))
+    rank->start_thread(keep_adding(job, *rank, away, waits));
+  for (int round = 0; round < 12; ++round) {
+    const std::size_t before = job.turns.size();
+    ASSERT_TRUE(job.story.load(*job.ranks.front(), 10s));
+    EXPECT_LE(job.turns.size() - before, 2 * ranks) << "a load was passed over";
+    ASSERT_TRUE(job.story.wait_until([&] { return job.turns.size() > before + 4 * ranks; }, 10s));
+    const auto lately = std::span(job.turns).subspan(before);
+    EXPECT_EQ(std::set(lately.begin(), lately.end()).size(), ranks - 1);
+  }
+}
+
+TEST_P(DrawnMachines, NobodyIsLeftOutWhileWritersKeepComingBack) {
+  for (const Duration away : {Duration{}, 5 * trip, 40 * trip}) {
+    for (const bool waits : {false, true}) {
+      Job endless{draw(), GetParam()};
+      expect_fair_turns(endless, away, waits);
+    }
+  }
+}
+
+Task store_now_and_then(Process& process, std::mt19937_64& random, std::set<NodeId>& served) {
+  for (;;) {
+    co_await process.touch(Story::word.page, Access::write);
+    process.store(Story::word, random());
+    served.insert(process.machine().id());
+    co_await process.sleep(30 * trip * (random() % 100) / 100);
+  }
+}
+
+TEST(Turns, NobodyIsStrandedBehindADoorOrALeaderThatDies) {
+  std::set<NodeId> served;
+  std::mt19937_64 random{1};
+  Story story{hosts_of({3, 3, 3, 3, 3, 3, 3, 3}), 1, 1};
+  story.fabric().conditions.latency = 10us;
+  story.fabric().conditions.distance = trip;
+  std::vector<NodeId> writers = story.bystanders();
+  for (const NodeId node : writers) {
+    Process& process = story.map(node);
+    process.start_thread(store_now_and_then(process, random, served));
+  }
+  for (int deaths = 0; deaths < 8; ++deaths) {
+    story.wait(1s);
+    story.host(writers.front()).crash();
+    story.host(writers.front()).start();
+    writers.erase(writers.begin());
+    story.wait(Story::bound);
+    served.clear();
+    EXPECT_TRUE(story.wait_until([&] { return served.size() == writers.size(); }, Story::bound)) << deaths;
+  }
+}
+
+}  // namespace
+}  // namespace fdsm::sim::in_turn
