@@ -54,11 +54,37 @@ The same ocean, with and without `--tune pulse=false`. Single runs; the digests 
 | 16 hosts of 1, without | 50; 52; 53 | 15,700 |
 | With | 17; 13; 46 | 15,200 |
 
+An ocean of 80 nodes did not finish in the minute that it had, with pulses or without. Larger sizes are from `fdsm-census`, whose light load adds acknowledgements:
+
+| heartbeats a second in a steady step: mean; most | 100 hosts | 400 | 1,000 |
+| --- | --- | --- | --- |
+| Before | 170; 464 | 220; 1,841 | |
+| With pulses | 27; 422 | 28; 1,561 | 29; 3,940 |
+
+The most is the owner of the page that every host reads in each step. With no load, `Pulse.ANodeSendsAsFew*` holds the mean to 16 and the most to 32.
+
+## Looking only at what has changed
+
+Each tenancy was reviewed 2.4 times a second, and each kept shard 24 times. Now tenancies whose five keepers are well share one lease, and a kept shard is calm until a message touches it or some link is in trouble.
+A lease for each set of five keepers was the plan. One for all is less code, and a failing keeper costs one pass to find its tenancies.
+
+`bench/control-traffic --rows upkeep`, on 16 cores of a machine whose other 16 were overloaded. The first and last rows are three runs in turns.
+
+| ms a second for a node | 50 nodes | 200 nodes | heartbeats a second |
+| --- | --- | --- | --- |
+| Before | 23.5, 26.2, 23.6 | 33.5, 36.9, 33.3 | 193; 795 |
+| Pulses alone, not in turns | 15.3, 13.1 | 29.9 | 15; 49 |
+| With the common lease and calm shards | 8.9, 10.8, 8.9 | 19.6, 25.5, 16.3 | 15; 49 to 63 |
+
+**At 200 nodes that is 0.59, and half was wanted. It is not flat either.** One more run at 200 nodes gave 34 ms, with late pulses throughout.
+In windows of three seconds, 200 nodes sent 13 or 14 heartbeats when nothing happened, and took 12 to 21 ms. They sent 50 to 70 while shards came to rest, which probably falls in the benchmark's window.
+At 100 nodes, a third of the time is the kernel's, for 53 turns a second, and the largest part of the rest is passes over links that have yet to fall asleep. Tidewater was not measured.
+
 ## What failed
 
 - The model found that a promise which is revived at the very moment of the entry must not count as unbroken. The code had the same `<=`.
 - *Wrong guess:* that a tenant must check that a pulse follows the last one that it left. The model holds without that, since it cannot be present otherwise.
-- Witnesses were first chosen by a hash alone. Among 200 nodes most were outside the row and the column, so they now go by that first.
+- Witnesses were first chosen by a hash alone. Among 200 nodes most were outside the row and the column, so they now go by that first. That was a guess at a high count, and did not lower it.
 - Six planted bugs escaped the seeded mesh, because a link needs a heartbeat's answer after any absence, and that hides them. They have direct tests, and the model, which lacks that rule, has most of them.
 - Stories of rounds, gateways and rests relied on heartbeats to give a node many peers. They now run without pulses.
 
@@ -67,5 +93,7 @@ The same ocean, with and without `--tune pulse=false`. Single runs; the digests 
 - **A pulse that is an eighth of a lease late wakes every link,** for about two seconds at the old rate. With 200 nodes on 16 busy cores that happened about once in twenty seconds.
   Where a round trip takes more than about 25 ms, pulses are always late, and add ten heartbeats a second to the old count.
 - **Acknowledgements count as heartbeats.** The steward of a page that all ranks update sends one for each request that it only forwards: 93 a second among 36 nodes.
+- **Rests now cost more than they save while pulses come,** in releases and their answers. They still shorten the burst after a late pulse, so they stay until that is measured.
+- **A quiet link stays in the ticks for four leases** after its last batch. One would probably do.
 - **A broken link is found when it is first used,** and no longer by a heartbeat before that. The request that finds it pays for the search.
 - **A restart still costs the job record's steward a few messages for each host** (`record-steward-recalls-all`). A release must reach a keeper from its tenant, and gathering those on the tree needs a change to resets.
