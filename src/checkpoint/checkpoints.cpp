@@ -334,6 +334,7 @@ Task Checkpoints::commit(std::uint64_t step, Saving saving, Purpose purpose, boo
 Task Checkpoints::restore() {
   pacer_.note_cut();
   in_memory_.stop();
+  const Time called = context_.now;
   job::Submitted changed;
   if (leads()) {
     const job::Event hold = job::HoldBlock{context_.attempt};
@@ -345,6 +346,7 @@ Task Checkpoints::restore() {
   }
   co_await meet();
   if (!call_.going()) co_return;
+  const Time gathered = context_.now;
   co_await quiesce();
   if (!call_.going()) co_return;
   // Before the next meeting, or a faster rank's write could land on a dirty page and carry its stores away.
@@ -373,10 +375,12 @@ Task Checkpoints::restore() {
   // Even a first restore must free the locks, and void the writes that are still on their way.
   const Call rewind = call::Restore{{number, context_.era.checkpoint, 0, changes}, part_, parts_};
   if (leads()) search_memory();
+  const Time ordered = context_.now;
   co_await call_.make(rewind);
   MemoryCheckpoint found;
   std::vector<Piece> pieces;
   co_await retrieve(found, pieces);
+  const Time put_back = context_.now;
   coherence_.frames().changes().clear();
   // With none that was later, the job has got on by a synced checkpoint just before its failure.
   const job::Remembered& memory = record_->memory;
@@ -395,6 +399,14 @@ Task Checkpoints::restore() {
   memory_serial_ = 0;
   noted_at_ = {};
   pacer_.note_restored(found.unsynced, is_progress);
+  if (leads() && !first) {
+    const auto ms = [](Duration span) { return span / std::chrono::milliseconds{1}; };
+    context_.ports.programs.note(
+        Severity::notice,
+        fmt::format("restored after {} ms to gather the ranks, {} to order, {} to put back and {} to finish",
+                    ms(gathered - called), ms(ordered - gathered), ms(put_back - ordered),
+                    ms(context_.now - put_back)));
+  }
   users_.ranks_restored(number);
   restore_ = number;
   restored_in_ = context_.attempt;

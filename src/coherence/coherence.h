@@ -46,6 +46,7 @@ class Coherence final : public Occupant {
   /// Call it once the ranks of an ended attempt have been fenced.
   void follow_era() { borrowed_.follow_era(); }
   [[nodiscard]] Frames& frames() { return frames_; }
+  [[nodiscard]] Reloader& reloader() { return reloader_; }
   [[nodiscard]] Debts& debts() { return debts_; }
   [[nodiscard]] Exposure& exposure() { return exposure_; }
   [[nodiscard]] Puller& puller() { return puller_; }

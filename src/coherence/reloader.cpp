@@ -32,11 +32,16 @@ bool Reloader::full() const {
   return coming_.size() + reloads_per_turn > (context_.one_machine() ? most_coming_nearby : most_coming);
 }
 
-void Reloader::begin_attempt() {
-  if (attempt_.number == context_.attempt) return;
-  attempt_ = {
-      .number = context_.attempt,
-      .newcomer = attempt_.number == 0 && !planted("newcomer-waits-for-its-faults") && context_.attempt > 1};
+void Reloader::begin(std::span<const NodeId> nodes) {
+  attempt_ = {.share = 1 + context_.layout.block_pages() / nodes.size()};
+  for (std::uint32_t rank = 0; rank < nodes.size(); ++rank) {
+    if (nodes[rank] != context_.self.node) continue;
+    attempt_.ranks.push_back(rank);
+    const bool stays = planted("guest-waits-for-its-faults")
+                           ? !last_lenders_.empty()
+                           : std::ranges::binary_search(last_lenders_, rank);
+    if (!stays && context_.attempt > 1 && !planted("newcomer-waits-for-its-faults")) ++attempt_.arrivals;
+  }
 }
 
 void Reloader::note_store(const Page& page) {
@@ -47,25 +52,22 @@ void Reloader::note_store(const Page& page) {
 
 // Only its copy shows that a page has been with the steward since the restore, so this looks one load back.
 void Reloader::note_load(PageId id) {
-  begin_attempt();
-  if (!lacks_its_pages() || attempt_.orphans_loaded >= orphans_that_show_a_tile) return;
+  if (!lacks_its_pages() || adoption_) return;
   const Page* last = table_.peek(std::exchange(attempt_.last_load, id).value_or(id));
   if (last == nullptr || last->role() == Role::none || last->version.serial == 0) return;
   const Tenancy* tenancy = tenancies_.find(context_.layout.shard_of(last->id));
   if (tenancy == nullptr || last->version.generation == tenancy->view.generation) return;
   const Peer owner = last->role() == Role::owner ? context_.self : last->probable_owner;
-  if (owner == tenancy->view.steward && ++attempt_.orphans_loaded == orphans_that_show_a_tile)
-    adopt_from(last->id);
+  if (owner != tenancy->view.steward || ++attempt_.orphans_loaded < orphans_that_show_a_tile) return;
+  attempt_.orphans_loaded = 0;
+  adopt_from(last->id);
 }
 
 void Reloader::adopt_from(PageId id) {
-  begin_attempt();
   if (adoption_ || !context_.settings.tuning.reload || attempt_.in_vain >= most_adoptions_in_vain) return;
-  // Hosts may be spares, and tiles uneven.
-  adoption_ = {id, id, std::min(room(), 2 * share())};
+  // Tiles may be uneven.
+  adoption_ = {id, id, std::min(room(), (attempt_.ranks.size() + 1) * attempt_.share)};
 }
-
-std::uint64_t Reloader::share() const { return 1 + context_.layout.block_pages() / context_.hosts.size(); }
 
 // A step often begins with stores to the strips at a tile's end. A survivor has its tile already, and the
 // pages before that may be the lost rank's.
@@ -90,14 +92,44 @@ void Reloader::go_on_adopting() {
   // Only a writer's end resets the shard, so a mere reader's pages would have no owner for ever.
   const Tenancy* tenancy = tenancies_.obtain(shard, true);
   if (tenancy == nullptr) return;
-  const msg::Adopt adopt{{adoption_->next, tenancy->view.generation}, adoption_->pages_left};
   adoption_->asked = true;
-  if (tenancy->view.steward != context_.self) return links_.send(tenancy->view.steward, adopt);
-  const msg::Regained orphans = find_orphans(context_.self, adopt);
+  ask({{adoption_->next, tenancy->view.generation}, adoption_->pages_left}, *tenancy);
+}
+
+void Reloader::claim(std::vector<PageId> pages) {
+  claims_.emplace();
+  if (!context_.settings.tuning.reload) return;
+  std::ranges::sort(pages);
+  pages.erase(std::ranges::unique(pages).begin(), pages.end());
+  for (const PageId id : pages) append(claims_->shards[context_.layout.shard_of(id)].pages, id, {});
+  go_on_claiming();
+}
+
+// A survivor has named its own pages first, so the answer also shows that those are back.
+void Reloader::go_on_claiming() {
+  for (auto next = claims_->shards.begin(); next != claims_->shards.end();) {
+    auto& [shard, claim] = *next++;
+    const Tenancy* tenancy = claim.asked ? nullptr : tenancies_.obtain(shard, true);
+    if (tenancy == nullptr) continue;
+    claim.asked = true;
+    ask({.subject = {claim.pages.front().first, tenancy->view.generation}, .named = claim.pages}, *tenancy);
+  }
+}
+
+void Reloader::end_claims() {
+  const std::optional<Claims> claims = std::exchange(claims_, {});
+  if (!claims) return;
+  if (attempt_.arrivals > 0 && claims->longest.pages > 0) adopt_from(claims->longest.first);
+  context_.wake_at(context_.now + Duration{1});
+}
+
+void Reloader::ask(const msg::Adopt& adopt, const Tenancy& tenancy) {
+  if (tenancy.view.steward != context_.self) return links_.send(tenancy.view.steward, adopt);
+  const msg::Regained orphans = adopt.named.empty() ? find_orphans(context_.self, adopt) : find_named(adopt);
   for (const VersionRun& run : orphans.versions) {
     run.for_each([&](PageId id) {
       Page& page = table_[id];
-      router_.claim_if_first_owner(page, *tenancy);
+      router_.claim_if_first_owner(page, tenancy);
       expect(page);
       table_.tidy(page);
     });
@@ -140,6 +172,23 @@ msg::Regained Reloader::find_orphans(Peer asker, const msg::Adopt& adopt) {
   return orphans;
 }
 
+msg::Regained Reloader::find_named(const msg::Adopt& adopt) {
+  const Layout& layout = context_.layout;
+  msg::Regained orphans{adopt.subject, {}, msg::Regained::Kind::claimed};
+  PageId next{};
+  for (const VersionRun& run : adopt.named) {
+    run.for_each([&](PageId id) {
+      if (id < next || !layout.in_block(id) || layout.shard_of(id) != layout.shard_of(adopt.subject.page))
+        return;
+      next = PageId{raw(id) + 1};
+      if (table_.knows(id) ? !planted("claimed-though-known") : is_anothers(id, {})) return;
+      if (const auto version = keeper_.first_version(id, adopt.subject.generation))
+        append(orphans.versions, id, *version);
+    });
+  }
+  return orphans;
+}
+
 msg::Regained Reloader::find_blanks(const msg::Adopt& adopt) {
   const Layout& layout = context_.layout;
   const auto is_blank = [&](PageId id) {
@@ -157,7 +206,9 @@ msg::Regained Reloader::find_blanks(const msg::Adopt& adopt) {
 
 void Reloader::on(Peer from, const msg::Adopt& adopt, const Tenancy& /*tenancy*/) {
   if (links_.superseded(from)) return;
-  msg::Regained orphans = adopt.blank ? find_blanks(adopt) : find_orphans(from, adopt);
+  msg::Regained orphans = adopt.blank           ? find_blanks(adopt)
+                          : adopt.named.empty() ? find_orphans(from, adopt)
+                                                : find_named(adopt);
   for (const VersionRun& run : orphans.versions)
     if (!planted("adopted-twice")) run.for_each([&](PageId id) { table_.note_first_handoff(id, from); });
   links_.send(from, std::move(orphans));
@@ -165,6 +216,15 @@ void Reloader::on(Peer from, const msg::Adopt& adopt, const Tenancy& /*tenancy*/
 
 void Reloader::on(const msg::Regained& answer) {
   using Kind = msg::Regained::Kind;
+  if (answer.kind == Kind::claimed) {
+    if (!claims_) return;
+    claims_->shards.erase(context_.layout.shard_of(answer.subject.page));
+    for (const VersionRun& run : answer.versions) {
+      context_.counters.pages_adopted += run.pages;
+      if (run.pages > claims_->longest.pages) claims_->longest = run;
+    }
+    return;
+  }
   if (answer.kind == Kind::named || answer.kind == Kind::blank || !adoption_ ||
       adoption_->next != answer.subject.page)
     return;
@@ -192,6 +252,8 @@ void Reloader::go_on_loading() {
     return page != nullptr && page->activity && page->activity->demand.read;
   };
   while (!coming_.empty() && !awaited(coming_.front())) coming_.pop_front();
+  // A page whose first keeper lacked it must not hold up the rest.
+  if (full() && !context_.one_machine()) std::erase_if(coming_, std::not_fn(awaited));
   // In lumps, which are read from the disk and installed as runs.
   if (expected_.empty() || full()) return;
   std::deque<PageId>& pages = expected_.begin()->second;
@@ -213,17 +275,25 @@ void Reloader::go_on_loading() {
 }
 
 void Reloader::advance() {
-  if (!context_.lending()) return adoption_.reset();
-  begin_attempt();
+  if (!context_.lending()) return interrupted_.clear(), adoption_.reset();
+  last_lenders_ = attempt_.ranks;
+  for (; !adoption_ && !interrupted_.empty(); interrupted_.pop_back()) adoption_ = interrupted_.back();
+  if (claims_) return go_on_claiming();
   if (adoption_ && !adoption_->asked) go_on_adopting();
   go_on_loading();
   if (expected_.empty()) return;
   context_.wake_at(context_.now + (full() ? context_.lease_over(1000) : Duration{1}));
 }
 
+// A lost host's seats are given to others soon after the restart, each by a reset.
 void Reloader::forfeit(ShardId shard) {
-  expected_.erase(shard);
-  if (adoption_ && context_.layout.shard_of(adoption_->next) == shard) adoption_.reset();
+  if (claims_ && claims_->shards.contains(shard)) claims_->shards.at(shard).asked = false;
+  const bool goes_on = context_.lending() && !context_.job_restoring() && !planted("reset-ends-the-reload");
+  if (const auto pages = expected_.extract(shard); pages && goes_on)
+    interrupted_.push_back({pages.mapped().front(), pages.mapped().front(), pages.mapped().size()});
+  if (!adoption_ || context_.layout.shard_of(adoption_->next) != shard) return;
+  adoption_->asked = false;
+  if (!goes_on) adoption_.reset();
 }
 
 }  // namespace fdsm

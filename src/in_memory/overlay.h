@@ -25,9 +25,13 @@ class Overlay {
     std::span<const std::byte> bytes;
   };
 
+  /// Opens the page with the new bytes, if this node owns it and has none. False if it is left to a store.
+  bool supersede(const Due& due);
+
   Context& context_;
   Coherence& coherence_;
   std::vector<Piece> pieces_;
+  std::deque<Due> claimed_;  ///< They may need no load. The others move on to `due_`.
   std::deque<Due> due_;
   std::size_t asked_ = 0;  ///< For so many of the first of those.
 };

@@ -35,6 +35,14 @@ Duration replace_after(const Context& context, ShardId shard) {
   return context.settings.replace_after + context.lease_over(steps) * leases * step;
 }
 
+// A job's restore recalls its shards anyway. A second reset, just after it, would stop the job again.
+bool goes_with_restore(const Context& context, Duration away) {
+  constexpr int leases_early = 8;
+  const bool job_restarts = context.era.exclusive % 2 == 1 && context.era.settled <= context.era.ended;
+  return job_restarts && away > context.settings.lease && !planted("keeper-replaced-after-the-restore") &&
+         away + leases_early * context.settings.lease > context.settings.replace_after;
+}
+
 }  // namespace
 
 Steward::Steward(Context& context, Links& links, Directory& directory, Finder& finder, Keeper& keeper,
@@ -66,7 +74,7 @@ Steward::Steward(Context& context, Links& links, Directory& directory, Finder& f
   });
 }
 
-std::optional<Replacement> Steward::replacement(ShardId shard, Duration early) {
+std::optional<Replacement> Steward::replacement(ShardId shard, Duration early, bool for_restore) {
   const Seats& seats = directory_.view(shard).seats;
   // Three of the four that stay must take part, so a keeper that works waits until the absent are replaced.
   const auto absent =
@@ -80,6 +88,7 @@ std::optional<Replacement> Steward::replacement(ShardId shard, Duration early) {
     if ((absent > 1 && links_.can_keep(node)) || (goes_first && seat != unaware)) continue;
     const Host host = context_.host(node);
     const bool leaving = host.retired || host.lost ||
+                         (for_restore && goes_with_restore(context_, links_.away_for(node))) ||
                          links_.away_for(node) > replace_after(context_, shard) -
                                                      std::min(early, context_.settings.replace_after / 2);
     if (!leaving || node == context_.self.node) continue;
@@ -123,7 +132,7 @@ Steward::Need Steward::need(ShardId shard, const KeptShard& kept, const Watch& w
     return Need::suspected;
 
   // Whoever runs the reset must have found a candidate by the time that another keeper asks for it.
-  const bool in_sight = replacement(shard, context_.settings.lease).has_value();
+  const bool in_sight = replacement(shard, context_.settings.lease, /*for_restore=*/true).has_value();
   if (!view.opened || age < context_.settings.lease) return Need::none;
   if (keeper_.does_without(shard, view.steward.node)) return Need::suspected;
   if (in_sight && replacement(shard, Duration{})) return Need::suspected;
@@ -194,7 +203,8 @@ void Steward::consider(ShardId shard, KeptShard& kept, Watch& watch) {
       !my_turn(shard, kept, watch) || puts_off(shard, kept)) {
     return;
   }
-  std::optional<Replacement> change = replacement(shard, context_.settings.lease);
+  std::optional<Replacement> change =
+      replacement(shard, context_.settings.lease, kept.wanted.number > view.rewind.number);
   // A shard stands still while a working keeper's pages are copied, so those go one at a time.
   if (change && links_.can_keep(view.seats[change->seat].node) && !running_.empty()) {
     if (need != Need::certain && !keeper_.misses_a_writer(kept)) return;
@@ -314,7 +324,11 @@ void Steward::start(ShardId shard, const KeptShard& kept, Watch& watch, std::opt
   // A crowd comes back all at once, and would queue behind the copies. But if each of a series of resets held
   // those up, they would never be made.
   const Duration lease = context_.settings.lease;
-  const Duration rush = crowded && context_.now - watch.view_since > 3 * lease ? lease : Duration{};
+  Duration rush = crowded && context_.now - watch.view_since > 3 * lease ? lease : Duration{};
+  // Moved ranks fetch their pages first, if the copies are not due yet.
+  if (const Duration away = change ? links_.away_for(view.seats[change->seat].node) : Duration{};
+      goes_with_restore(context_, away) && !context_.host(view.seats[change->seat].node).lost)
+    rush = std::max(rush, std::min(context_.settings.replace_after - lease - away, 3 * lease));
   watch.reset = std::make_unique<Reset>(context_, links_, directory_, finder_, shard,
                                         generation_after(highest, context_.self), change, crowded, rush,
                                         watch.setbacks);

@@ -57,8 +57,9 @@ class Steward {
   };
 
   [[nodiscard]] Need need(ShardId shard, const KeptShard& kept, const Watch& watch);
-  /// One that is due, or will be within `early`.
-  [[nodiscard]] std::optional<Replacement> replacement(ShardId shard, Duration early);
+  /// One that is due, or will be within `early`. A reset `for_restore` looks further ahead.
+  [[nodiscard]] std::optional<Replacement> replacement(ShardId shard, Duration early,
+                                                       bool for_restore = false);
   void consider(ShardId shard, KeptShard& kept, Watch& watch);
   void consider_seating(ShardId shard, const KeptShard& kept, Watch& watch);
   void consider_spreading(ShardId shard, const KeptShard& kept, Watch& watch);

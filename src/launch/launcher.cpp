@@ -153,6 +153,7 @@ void Launcher::note_casualty() {
   situation_ = supervisor_.situation();
   narrator_.note_outage();
   const Casualty& casualty = *attempt_->casualty();
+  if (casualty.cause != Casualty::Cause::failure && leads()) preparation_.call_roll(record_);
   if (casualty.cause == Casualty::Cause::failure && !own_ending_ && !died_of(order_.stop, casualty))
     end_run({casualty.status, casualty.story});
 }

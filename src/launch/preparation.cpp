@@ -29,6 +29,11 @@ Tried<bool> is_written(Connection& connection, Timeout timeout) {
   return *versions != std::uint64_t{0};
 }
 
+/// So many at once means that this host is slow.
+job::NodeSet credible(const job::NodeSet& silent, const job::NodeSet& usable) {
+  return 4 * silent.count() > usable.count() ? job::NodeSet{} : silent;
+}
+
 }  // namespace
 
 Preparation::Preparation(const Site& site, Timeout call_timeout, Duration patience)
@@ -91,33 +96,43 @@ Tried<> Preparation::reserve_block(Connection& connection, JobRecord& record) co
   return {};
 }
 
+void Preparation::call_roll(const JobRecord& record) {
+  const Duration lease = site_.config.lease;
+  if (roll_.silent.valid() && roll_.attempt == record.attempt && boot_time() - roll_.called < lease) return;
+  roll_ = {record.attempt, boot_time(), record.usable,
+           std::async(std::launch::async,
+                      [this, lease, usable = record.usable] { return silent_nodes(usable, lease / 3); })};
+}
+
 // A lost host's lock passes on a lease after its ranks were missed, and an attempt that counted on it would
 // wait that long for nothing. A host that is wrongly left out asks for its ranks back.
 job::NodeSet Preparation::suspects(const JobRecord& record) {
   if (!record.after_loss) return {};
+  if (!roll_.silent.valid() || roll_.attempt != record.attempt) call_roll(record);
+  const Duration lease = site_.config.lease;
   // If the lost host has left the record meanwhile, the others answer sooner than it would be given up on.
-  return silent_.valid() && record.usable == usable_when_asked_ ? silent_.get() : silent_nodes(record.usable);
+  if (record.usable != roll_.usable && roll_.silent.wait_for(Duration{}) != std::future_status::ready)
+    return credible(silent_nodes(record.usable, lease / 3), record.usable);
+  // Some may have been started again since, or only have been slow.
+  const job::NodeSet silent = credible(roll_.silent.get() & record.usable, record.usable);
+  return silent_nodes(silent, lease / 12);
 }
 
-job::NodeSet Preparation::silent_nodes(const job::NodeSet& usable) const {
+job::NodeSet Preparation::silent_nodes(const job::NodeSet& usable, Duration patience) const {
   const job::NodeSet remote = usable & ~job::set_of(site_.nodes);
   const auto key = load_key(site_.folder.key());
   if (remote.none() || !key) return {};
   const auto reports =
-      observe(site_.config, *key, {}, site_.config.lease / 3, [&](NodeId node) { return remote[raw(node)]; });
+      observe(site_.config, *key, {}, patience, [&](NodeId node) { return remote[raw(node)]; });
   job::NodeSet silent;
   for (std::size_t node = 0; reports && node < reports->size(); ++node)
     silent[node] = remote[node] && !(*reports)[node];
-  // So many at once means that this host is slow.
-  return 4 * silent.count() > usable.count() ? job::NodeSet{} : silent;
+  return silent;
 }
 
 // Every shard must serve before an attempt begins, because a reset that came later could end it.
 Tried<> Preparation::prepare_block(Connection& connection, const JobRecord& record) {
-  if (record.after_loss) {
-    usable_when_asked_ = record.usable;
-    silent_ = std::async(std::launch::async, [this, usable = record.usable] { return silent_nodes(usable); });
-  }
+  if (record.after_loss) call_roll(record);
   const auto serving = job::ask(connection, call::Restore{record.rewind_due()}, survey_timeout_);
   survey_timeout_ = serving ? call_timeout_ : std::min(2 * survey_timeout_, longest_survey_);
   JOB_TRY(serving);

@@ -23,8 +23,9 @@ class Preparation {
   /// block.
   [[nodiscard]] job::Tried<> complete_findings(Connection& connection, job::JobRecord& record,
                                                Order& order) const;
-  /// Other hosts' nodes that had better get no ranks, although the record still counts on them. Finding them
-  /// takes a while if there are any, so it begins with prepare_block().
+  /// Begins to look for suspects, which takes a while if there are any. Call it as soon as a loss shows.
+  void call_roll(const job::JobRecord& record);
+  /// Other hosts' nodes that had better get no ranks, although the record still counts on them.
   [[nodiscard]] job::NodeSet suspects(const job::JobRecord& record);
 
  private:
@@ -32,7 +33,7 @@ class Preparation {
   [[nodiscard]] job::Tried<> reserve_block(Connection& connection, job::JobRecord& record) const;
   [[nodiscard]] job::Tried<> look_for_later_writes(Connection& connection, job::JobRecord& record,
                                                    Order& order) const;
-  [[nodiscard]] job::NodeSet silent_nodes(const job::NodeSet& usable) const;
+  [[nodiscard]] job::NodeSet silent_nodes(const job::NodeSet& usable, Duration patience) const;
 
   const Site& site_;
   Timeout call_timeout_;
@@ -40,8 +41,12 @@ class Preparation {
   Time spread_by_ = never;
   Timeout longest_survey_;
   Timeout survey_timeout_ = call_timeout_;  ///< For hearing from every shard. It grows until that is enough.
-  std::future<job::NodeSet> silent_;
-  job::NodeSet usable_when_asked_;
+  struct {
+    std::uint32_t attempt = 0;  ///< The one that was lost.
+    Time called{};
+    job::NodeSet usable;
+    std::shared_future<job::NodeSet> silent;
+  } roll_;
 };
 
 }  // namespace fdsm::launch

@@ -57,6 +57,43 @@ TEST(MemoryCheckpoints, ARestartGoesOnFromTheLastThoughNoDiskHasIt) {
   EXPECT_EQ(story.restart({story.bystanders()[2], story.bystanders()[2]}), 73U);
 }
 
+/// Both words are 1 in the synced checkpoint and `value` in memory, when the second rank moves.
+void move_with_overlay(MemoryStory& story, std::uint64_t value) {
+  story.advance(1);
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  story.advance(value);
+  ASSERT_TRUE(story.all_call(story.ranks, memory_step(2), 10s));
+  story.wait(100ms);
+  story.host(story.node_of(1)).crash();
+  story.ranks[0]->kill();
+  ASSERT_EQ(story.resume({story.node_of(0), story.outside()}), 2U);
+}
+
+TEST(MemoryCheckpoints, AMovedRanksPagesAreGrantedWithoutTheirOldBytes) {
+  MemoryStory story;
+  move_with_overlay(story, 2);
+  const Counters moved = story.host(story.node_of(1)).engine().counters();
+  EXPECT_EQ(moved.pages_adopted, 1U);
+  EXPECT_EQ(moved.pages_loaded, 0U);
+  EXPECT_EQ(story.words(), std::pair(2UL, 2UL));
+}
+
+TEST(MemoryCheckpoints, ZerosThatWereStoredOverUnseenBytesAreSaved) {
+  MemoryStory story;
+  move_with_overlay(story, 0);
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(3)));
+  for (Process* rank : story.ranks) rank->kill();
+  ASSERT_EQ(story.resume({story.bystanders()[2], story.bystanders()[2]}), 3U);
+  EXPECT_EQ(story.words(), std::pair(0UL, 0UL));
+}
+
+TEST(MemoryCheckpoints, WhatWasStoredOverUnseenBytesNeverPassesForThem) {
+  MemoryStory story;
+  move_with_overlay(story, 2);
+  story.change_record([](job::JobRecord& record) { record.memory = {}; });
+  EXPECT_EQ(story.restart({story.node_of(0), story.node_of(1)}), 1U);
+}
+
 TEST(MemoryCheckpoints, AnyTwoHostsMayBeLost) {
   for (std::uint16_t first = 0; first < 9; ++first) {
     for (std::uint16_t second = 0; second < first; ++second) {

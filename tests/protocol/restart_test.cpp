@@ -250,6 +250,53 @@ TEST(Restart, MovedRankGetsItsPagesAfterAFewLoads) {
   expect_at_hand(story, 4);
 }
 
+TEST(Restart, RankThatJoinsASurvivorGetsItsPagesAfterAFewLoads) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  for (std::uint64_t page = 0; page < 5; ++page)
+    ASSERT_TRUE(story.store_at(*story.ranks[1], {PageId{page}, 0}, page + 1));
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  story.destroy(story.node_of(1));
+  ASSERT_EQ(story.resume({story.node_of(0), story.node_of(0)}), 1U);
+  for (const std::uint64_t page : {1, 0, 2})
+    ASSERT_EQ(load_at(story, *story.ranks[1], {PageId{page}, 0}), page + 1);
+  expect_at_hand(story, 4);
+}
+
+TEST(Restart, ReloadGoesOnAfterAResetThatInterruptsIt) {
+  JobStory story;
+  lose_a_run(story, 5);
+  bool withheld = true;
+  story.lose([&](NodeId, NodeId to, const Batch& batch) {
+    return withheld && to == story.node_of(1) && carries<msg::Regained>(batch);
+  });
+  story.begin(story.ranks[1]->touch(PageId{0}, Access::write));
+  story.wait(20ms);
+  const NodeId keeper = story.keepers().back();
+  story.host(keeper).crash();
+  story.host(keeper).start();
+  story.wait(100ms);
+  withheld = false;
+  story.wait(5s);
+  expect_at_hand(story, 4);
+}
+
+TEST(Restart, RestoreAlsoReplacesAKeeperThatIsGone) {
+  JobStory story;
+  ASSERT_EQ(story.resume(), 0U);
+  ASSERT_TRUE(story.store(*story.ranks[0], 1));
+  ASSERT_TRUE(story.all_call(story.ranks, checkpoint(1)));
+  ASSERT_TRUE(story.store(*story.ranks[0], 2));
+  story.destroy(story.keepers().back());
+  story.wait(2s);
+  end_attempt(story);
+  ASSERT_EQ(story.resume({story.node_of(0), story.node_of(1)}), 1U);
+  ASSERT_TRUE(story.store(*story.ranks[0], 3));
+  story.wait(20s);
+  EXPECT_EQ(story.disks_with(3), 0U) << "a later reset has recalled the page";
+  EXPECT_EQ(story.disks_with(1) >= quorum, true);
+}
+
 TEST(Restart, MovedRankAdoptsNoPageOfWhichACopyWasReclaimed) {
   constexpr Address shared{PageId{2}, 0};
   JobStory story;

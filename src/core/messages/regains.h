@@ -15,12 +15,13 @@ struct Regain {
 struct Adopt {
   Subject subject;
   std::uint64_t most = 0;
-  bool blank = false;  ///< The never-written ones instead, up to the first that is not.
+  bool blank = false;               ///< The never-written ones instead, up to the first that is not.
+  std::vector<VersionRun> named{};  ///< Or just these, in any version, of those that nobody has come for.
 };
 
 /// A grant of each of these pages, in epoch one, with no bytes, receipts, readers or queue.
 struct Regained {
-  enum class Kind : std::uint8_t { named, adopted, adopted_to_the_end, blank };
+  enum class Kind : std::uint8_t { named, adopted, adopted_to_the_end, blank, claimed };
   Subject subject;
   std::vector<VersionRun> versions;
   Kind kind = Kind::named;

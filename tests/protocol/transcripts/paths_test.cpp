@@ -1,4 +1,4 @@
-// Pins what four paths of a job cost, so that a change of protocol shows as a change of text.
+// Pins what five paths of a job cost, so that a change of protocol shows as a change of text.
 #include "job_story.h"
 #include "transcript.h"
 #include "world/direct.h"
@@ -15,8 +15,9 @@ Random steady(std::uint64_t seed) {
 /// A job of three ranks, on hosts that keep no shard. Every hop and every sync takes the same time.
 /// Its meetings stay a tree, since other shapes are tried in a random order.
 struct Telling {
-  explicit Telling(std::uint64_t seed)
+  Telling(std::uint64_t seed, MemoryPolicy memory)
       : story({.block_pages = 16, .founders = 9, .meetings_a_lap = 1000}, steady(seed)) {
+    story.memory_policy = memory;
     EXPECT_TRUE(story.resume({hosts[0], hosts[1], hosts[2]}));
     for (Process* rank : story.ranks) directs.emplace_back(story.cluster().world(), *rank, lanes, false);
   }
@@ -63,10 +64,10 @@ struct Telling {
 };
 
 /// Under several seeds, none of which may show.
-void pin(const std::string& name, const std::function<void(Telling&)>& tell) {
+void pin(const std::string& name, const std::function<void(Telling&)>& tell, MemoryPolicy memory = {}) {
   std::vector<std::string> tellings;
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    Telling job{seed};
+    Telling job{seed, memory};
     tell(job);
     job.story.wait(10ms);
     tellings.push_back(job.transcript->text());
@@ -131,6 +132,27 @@ TEST(Transcript, OfARestart) {
     job.transcript->remark("Every rank has returned. Rank 0 loads its page.");
     EXPECT_EQ(job.story.load(*job.story.ranks[0]), saved);
   });
+}
+
+TEST(Transcript, OfARestartFromMemory) {
+  const auto tell = [](Telling& job) {
+    job.learn_the_steps();
+    job.take_checkpoint();
+    job.step();
+    const call::Checkpoint in_memory{
+        .purpose = {.kind = Purpose::Kind::checkpoint_start, .argument = job.steps},
+        .occasion = call::Checkpoint::Occasion::step,
+        .may_be_in_memory = true};
+    EXPECT_TRUE(job.story.all_call(job.story.ranks, in_memory));
+    job.story.wait(100ms);
+    job.record().remark(
+        "After a memory checkpoint, r0 is lost. Rank 0 starts again on the spare, and all restore.");
+    job.story.destroy(job.hosts[0]);
+    EXPECT_EQ(job.story.resume({job.hosts[3], job.hosts[1], job.hosts[2]}), job.steps);
+    job.transcript->remark("Every rank has returned. Rank 0 loads its page.");
+    EXPECT_EQ(job.story.load(*job.story.ranks[0]), job.steps);
+  };
+  pin("restart_from_memory", tell, MemoryPolicy::every_step);
 }
 
 }  // namespace
