@@ -45,6 +45,8 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Meetings in rounds, whose shape is found by trial](meeting-rounds.md) | current |
 | [Ranks of one machine meet on a board](board.md) | current, but for the ocean: see [direct-strips.md](direct-strips.md), and for several machines: see [rank-sockets.md](rank-sockets.md) |
 | [Ranks meet and pass strips on sockets of their own](rank-sockets.md) | current |
+| [How a rank runs its beat](running-a-beat.md) | current |
+| [Fewer packets and bytes between machines](trunks.md) | current |
 | [Programs as people write them](prefetch.md) | current |
 | [Runs of pages, by the shortest ways](runs-of-pages.md) | current |
 | [A planned order for shared pages](planned-order.md) | current |

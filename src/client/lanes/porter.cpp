@@ -27,6 +27,8 @@ constexpr std::uint64_t proving_beats = 16;
 constexpr Duration least_patience = 200us;
 constexpr Duration redial_nap = 20ms;
 constexpr Duration backlog_nap = 1ms;
+/// A process that has no descriptor left cannot ring for it to stop.
+constexpr Duration longest_nap = 1s;
 /// For a rank that does not read its ring. Further pouches are lost.
 constexpr std::size_t most_backlog = 1024;
 
@@ -224,7 +226,7 @@ class Lodge {
     }
     wanted_.assign({{.fd = rings_->bell().fd(), .events = POLLIN}, {.fd = door_.fd(), .events = POLLIN}});
     for (const Rank& rank : ranks_) wanted_.push_back({.fd = rank.line->fd(), .events = POLLIN});
-    const Duration most = std::clamp<Duration>(until - boot_time(), 1ns, 1h);
+    const Duration most = std::clamp<Duration>(until - boot_time(), 1ns, longest_nap);
     rings_->sleep_in([&] { sockets_->sleep(most, wanted_); });
     if (wanted_[0].revents != 0 && !rings_->bell().hear()) return false;
     auto next = wanted_.begin() + 2;

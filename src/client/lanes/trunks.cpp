@@ -6,6 +6,8 @@ namespace fdsm {
 namespace {
 
 constexpr Duration look_pause = std::chrono::milliseconds{20};
+/// Each may cost a ring for good. After so many, the rank keeps to its own connections.
+constexpr std::uint64_t most_calls = 16;
 constexpr std::size_t most_posted_at_once = 64 << 10;
 
 }  // namespace
@@ -21,6 +23,7 @@ std::size_t Trunks::tend() {
 }
 
 void Trunks::look_for_porter() {
+  if (!line_ && ++calls_ > most_calls) return;
   if (!line_) line_ = Porter::call(post_.name, rank_);
   if (!line_) {
     own_.reset();

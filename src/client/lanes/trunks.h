@@ -44,6 +44,7 @@ class Trunks {
   Duration shortest_;
   bool wanted_ = false;
   Time next_look_{};
+  std::uint64_t calls_ = 0;
   std::unique_ptr<Porter> own_;
   std::unique_ptr<OwnSocket> line_;
   std::optional<Lanes::Lane> lane_;
