@@ -5,6 +5,8 @@ namespace {
 
 /// The array may end anywhere, and the next be another node's. So the lead doubles only while it is short.
 constexpr std::uint64_t doubling_lead = 256;
+/// From the second page on, if no other node has a rank that could want them.
+constexpr std::uint64_t lead_without_rivals = 32;
 constexpr std::uint64_t pages_behind_each = 8;
 /// Installing them takes a few milliseconds.
 constexpr std::uint64_t longest_lead = 2048;
@@ -19,7 +21,8 @@ std::uint64_t Opener::filled_before(PageId page) {
   PageId first = page;
   while (first != PageId{} && raw(page) - raw(first) < pages_behind_each * longest_lead) {
     const Page* before = table_.peek(PageId{raw(first) - 1});
-    if (before == nullptr || !before->dirty() || before->version.serial != 0) break;
+    if (before == nullptr || before->version.serial != 0) break;
+    if (!before->dirty() && !(context_.has_whole_job() && before->resident())) break;
     first = before->id;
   }
   return raw(page) - raw(first);
@@ -36,7 +39,8 @@ bool Opener::follows_fill(ProcessId process, PageId page) {
   if (!context_.settings.tuning.prefetch || wishes_.size() >= most_wishes) return false;
   if (const Page* own = table_.peek(page); own != nullptr && (own->version.serial != 0 || own->dirty()))
     return false;
-  const std::uint64_t filled = filled_before(page);
+  std::uint64_t filled = filled_before(page);
+  if (filled != 0 && context_.has_whole_job()) filled = std::max(filled, lead_without_rivals);
   if (filled < context_.settings.least_fill) return false;
   const std::uint64_t lead =
       std::min({std::max(std::min(filled, doubling_lead), filled / pages_behind_each), longest_lead, room()});
