@@ -113,6 +113,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Pages come back ahead of their faults](reloading.md) | current |
 | [Where a protected job's time goes](cost-of-protection.md) | current |
 | [A node for each rank, up to 1,000](nodes-on-a-host.md) | current |
+| [A host's ranks can share a node, but do not by default](shared-nodes.md) | current |
 | [Each rank has its own cores, and polling goes by the job's](cores.md) | current |
 | [A lost host: where its ranks go, and how soon they run](lost-host.md) | current |
 | [Each move draws a number, which greetings must share](each-move-draws-a-number.md) | current |
