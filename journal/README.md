@@ -36,6 +36,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Plans move ordinary copies, in groups](pulls.md) | current, but for steady strips: see [direct-strips.md](direct-strips.md) |
 | [Ranks pass steady strips themselves](direct-strips.md) | current |
 | [What a direct beat costs, and imports that go wrong](direct-beats.md) | current |
+| [Every edge stays on the plan](staying-on-the-plan.md) | current |
 | [A lean exchange](exchange.md) | replaced by [pulls.md](pulls.md) and [learning-plans.md](learning-plans.md), but for unmapping and scheduling |
 | [The ocean's halo exchange](halo-exchange.md) | replaced by [exchange.md](exchange.md) |
 | [Ranks in step, between machines](lock-step.md) | current |

@@ -26,9 +26,6 @@ class Exports {
   /// Takes the imports out of its copy set, if it would have a gatekeeper with only those.
   [[nodiscard]] std::vector<Reader> spare_imports(Page& page) const;
   [[nodiscard]] std::vector<PageRun> runs() const;
-  [[nodiscard]] bool covers(PageId page) const {
-    return std::ranges::any_of(exports_, [&](const Export& one) { return one.run.overlaps({page}); });
-  }
 
  private:
   struct Export {

@@ -123,7 +123,11 @@ void Imports::on(Peer from, const msg::Exported& answer) {
     const Import* const import = find(process, {answer.subject.page});
     if (import == nullptr || import->serial != answer.serial || import->owner != from) continue;
     Roster* const roster = context_.ports.memory.roster(process);
-    if (roster == nullptr || answer.writer.name == 0) return end(import->run, {Fallback::refused});
+    // A writer that has gone has refused nothing.
+    if (roster == nullptr ||
+        (answer.writer.name == 0 && roster->imports[import->slot].granted == answer.serial))
+      return end(import->run, {});
+    if (answer.writer.name == 0) return end(import->run, {Fallback::refused});
     roster->imports[import->slot].writer = answer.writer;
     roster->imports[import->slot].granted = answer.serial;
     return void(++roster->edition);

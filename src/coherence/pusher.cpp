@@ -172,12 +172,12 @@ Pusher::Granted Pusher::grant(Peer reader, const msg::Import& import) {
   for_each_group(run, context_.layout.block_pages(), [&](PageGroup group) {
     if (context_.layout.shard_of(group.first) != shard) return;
     for_each_owned({reader, {{group.first, import.subject.generation}, group.pages}}, [&](Page& page) {
-      // A rank sends only at its beats.
-      const bool too_late = page.hints.hastened && import.gate != Gate{} && !exports_.covers(page.id);
       const bool awaited = frames_.may_be_held(page) && context_.ports.memory.awaited(page.id) != Awaited::no;
       if (awaited) context_.wake_at(context_.now + look_at_woken_thread);
-      busy |= awaited || (contested(page) && !only_awaits_own_turn(page) && !planted("imported-amid-round"));
-      if (exports_.may_join(page, reader) && !too_late) pages.push_back(&page);
+      busy |= awaited || (contested(page) && !only_awaits_own_turn(page));
+      // A rank can send only what it can load.
+      if (!page.resident()) busy = page.demand().read = true, table_.wake(page);
+      if (exports_.may_join(page, reader)) pages.push_back(&page);
     });
   });
   if (pages.size() != run.count) return Granted::no;
@@ -287,7 +287,6 @@ void Pusher::push(const Order& order) {
       ++context_.counters.versions_lent;
     }
     page.hints.pushed = pull.beat != 0 && pull.standing;
-    page.hints.hastened = order.early;
     page.hints.shared_in = beat_mark(context_.beat);
     push.pages |= PageGroup::of(page.id).pages;
     push.copies.push_back({page.epoch, version, !page.saved(), frames_.snapshot(page)});

@@ -19,7 +19,7 @@ struct SlowEdge {
   std::uint32_t reader = 0;
   NodeId owner{};
   std::uint32_t writer = 0;  ///< As in msg::Invalidate.
-  PageId page{};             ///< These two are of the last time.
+  PageId page{};             ///< These two are of the usual case.
   Fallback reason{};
   std::uint64_t times = 0;  ///< At how many beats, in the later part of the reader's life.
 };

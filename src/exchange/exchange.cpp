@@ -170,8 +170,9 @@ void Exchange::load(ProcessId process, PageId id, bool joins, bool awaits) {
   if (in_step && joins) return;
   learner.load(id, awaits ? Learner::Evidence::awaited : Learner::Evidence::certain);
   for (auto& [other, member] : members_) {
-    if (other == process || !member.learner->has_loaded(id) || member.learner->imitate(learner, id)) continue;
+    if (other == process) continue;
     member.learner->vouch(id);
+    if (!member.learner->reads(id) || member.learner->imitate(learner, id)) continue;
     const bool is_behind = member.learner->beats().name() < learner.beats().name();
     if (is_behind && learner.knows(id) && member.to_imitate.size() < longest_learnt_hint)
       member.to_imitate.emplace_back(process, id);

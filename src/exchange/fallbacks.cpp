@@ -24,7 +24,12 @@ void Fallbacks::note(const Learner& learner, PageId page, Fallback reason) {
   const std::uint64_t now = learner.beats().count();
   if (!writer || edges_[*writer].beat == now) return;
   Edge& edge = edges_[*writer];
-  edge = {page, reason, now, edge.times_at(now)};
+  // By a running vote, so that the last time does not hide the usual one.
+  if (edge.lead == 0) edge.reason = reason;
+  if (edge.reason == reason) edge.page = page;
+  edge.lead = edge.reason == reason ? std::min(edge.lead + 1, lasting_fallbacks) : edge.lead - 1;
+  edge.times = edge.times_at(now);
+  edge.beat = now;
   ++edge.times[0];
   ++(counters_.*counter_for.at(raw(reason)));
 }

@@ -23,6 +23,7 @@ class Fallbacks {
   struct Edge {
     PageId page{};
     Fallback reason{};
+    std::uint64_t lead = 0;  ///< Of that reason over the others.
     std::uint64_t beat = 0;
     std::array<std::uint64_t, 2> times{};  ///< Since the last power of two beats, and since the one before.
 

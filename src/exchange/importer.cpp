@@ -10,6 +10,9 @@ constexpr std::uint64_t paying_uses = 8;
 /// The ways out of loops, and a node's other readers, are learnt from such ends. Later ones double the rest.
 constexpr std::uint32_t free_early_ends = 3;
 constexpr std::uint32_t most_doublings = 10;
+/// A rank sends only at its beats. One that has none after its store costs its reader all its patience each
+/// time.
+constexpr std::uint32_t weight_of_lateness = 2;
 constexpr std::size_t most_import_rests = 65536;
 /// Learning a page afresh costs a few faults, so it is done once in so many early ends.
 constexpr std::uint32_t suspect_ends = 3;
@@ -30,12 +33,12 @@ bool ImportRests::note_end(PageRun run, bool early, Fallback reason) {
   for (const PageId page : run.pages()) {
     Rest& rest = rests_[page];
     if (rest.left != 0) continue;
-    rest.early_ends =
-        early ? rest.early_ends + 1 : std::min(rest.early_ends, free_early_ends + most_doublings) / 2;
+    rest.early_ends = early ? rest.early_ends + (reason == Fallback::late ? weight_of_lateness : 1)
+                            : std::min(rest.early_ends, free_early_ends + most_doublings) / 2;
     const std::uint32_t doublings = rest.early_ends - std::min(rest.early_ends, free_early_ends);
     rest.left = 1U << std::min(doublings, most_doublings);
     rest.reason = reason;
-    suspect |= early && doublings % suspect_ends == 1;
+    suspect |= early && reason != Fallback::late && doublings % suspect_ends == 1;
   }
   return suspect;
 }

@@ -12,6 +12,8 @@ constexpr std::size_t most_mailboxes = 4096;
 constexpr std::uint64_t longest_mailbox_life = 32;
 
 constexpr std::uint8_t most_ignored = 2;
+/// One page in so many.
+constexpr std::uint64_t tested_by_scripts = 8;
 constexpr std::uint16_t rarest_keeping = 16384;
 constexpr std::uint32_t many_shared = 16;
 /// A rank that takes over its part of an array looks the same, but only once. So the term grows with each
@@ -225,6 +227,12 @@ void Learner::ask(std::vector<Timetable::Forecast>& pages, const Mailbox* box, P
     }
     copy.state = copy.state == kept ? overdue : asked;
     if (copy.state == overdue) continue;
+    // It is rewritten before its next use, whatever an invalidation has seemed to show.
+    if (box == nullptr && copy.used_at != 0 && copy.used_at < beats_.count() &&
+        copy.spent_at() > beats_.count()) {
+      copy.life = static_cast<std::uint32_t>(beats_.count() - copy.used_at);
+      copy.dropped_at = 0;
+    }
     Plan::Fetch* const last = plan.fetch.empty() ? nullptr : &plan.fetch.back();
     if (last != nullptr && raw(last->run.first) + last->run.count == raw(page) && last->when == when &&
         last->mapped != on_trial) {
@@ -360,6 +368,10 @@ void Learner::load(PageId page, Evidence evidence) {
     note_site(box != nullptr ? box->waited_at : now - 1);
   }
   note_use(page, copy);
+  // A script has the process fault on only some of a strip's pages.
+  for (std::uint64_t above = raw(page) + 1;
+       evidence == Evidence::likely && copy.writer && above <= raw(page) + tested_by_scripts; ++above)
+    copy.proved |= used_at(above, now) && in_one_strip(page, PageId{above}) && has_proved(PageId{above});
   // A stream has brought those, and the process has gone through them.
   for (PageId below{raw(page) - 1}; certain && copy.writer && used_at(raw(below), now) &&
                                     in_one_strip(page, below) &&
@@ -394,7 +406,9 @@ bool Learner::imitate(const Learner& other, PageId page) {
     const auto same = mailboxes_.find(theirs.mailbox->word);
     box = same != mailboxes_.end() && same->second.waited_at == *then ? &same->second
                                                                       : mailbox_for(page, theirs);
-    if (box == nullptr || !box->open || box->waited_at > *then) return false;
+    if (box == nullptr || !box->open || box->waited_at > *then ||
+        strangeness(*box, theirs) == Strangeness::other_rank)
+      return false;
   }
   timetable_of(own).forget(page);
   const bool loaded = own.loaded;
@@ -621,8 +635,9 @@ bool Learner::reads(PageId page) const {
 
 bool Learner::watches(PageId page) const {
   const auto found = copies_.find(page);
-  return found != copies_.end() && !found->second.writer && found->second.ignored < most_ignored &&
-         !left_to_replay(found->second.used_at);
+  if (found == copies_.end() || left_to_replay(found->second.used_at)) return false;
+  const Copy& copy = found->second;
+  return copy.writer ? copy.mailbox == nullptr && copy.life == 0 : copy.ignored < most_ignored;
 }
 
 bool Learner::expects(PageId page) const {

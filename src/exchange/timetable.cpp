@@ -206,7 +206,9 @@ std::optional<std::uint32_t> Timetable::site_at(std::uint64_t count) const {
 }
 
 bool Timetable::alike(std::uint64_t earlier, std::uint64_t later) const {
-  return !site_at(earlier) || !site_at(later) || site_at(earlier) == site_at(later);
+  if (!site_at(earlier) || !site_at(later) || site_at(earlier) == site_at(later)) return true;
+  // A program comes to its first step from somewhere else.
+  return sites_.at(*site_at(earlier)).visits == 1;
 }
 
 void Timetable::judge() {

@@ -150,9 +150,11 @@ void Follower::guess_next() {
   const PageView view = stop ? PageView{} : advice_.view(page);
   stop = stop || (reach == Reach::unshared && view.shared) || (reach == Reach::read && view.just_shared) ||
          (stretch.access == Access::write && pushes_.spares(page));
+  // If a store has had to invalidate its page, the readers' plans are not giving the next ones back either.
+  const bool planned = !stop && pushes_.handles(page) &&
+                       !(view.shared && stretch.access == Access::write && reach != Reach::anywhere);
   // What this node does not own may be a gap in its array, such as a page that was never written.
-  if (!stop && (reach == Reach::anywhere || view.owned) && !pushes_.handles(page) &&
-      !replay_.reserves(page)) {
+  if (!stop && (reach == Reach::anywhere || view.owned) && !planned && !replay_.reserves(page)) {
     if (reach == Reach::anywhere && stretch.access == Access::write) claims_.add(track, page);
     if (!view.copy || stretch.access == Access::write) pushes_.wanted(process_, page, stretch.access);
     if (guessed_.size() >= most_had) guessed_.clear();

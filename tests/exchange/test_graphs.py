@@ -17,4 +17,5 @@ class Graphs(UserTest):
 
     def test_a_flag_that_is_raised_while_it_is_read_is_named(self):
         self.assertRegex(self.last_line("job", "one-flag", 1, 200),
-                         r"Rank \d keeps getting strips\[\d+\] to \[\d+\] from rank \d the slow way")
+                         r"Rank \d keeps getting strips\[\d+\] to \[\d+\] from rank \d the slow way"
+                         r".*, because it is rewritten before")

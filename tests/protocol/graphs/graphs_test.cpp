@@ -1,4 +1,5 @@
 // Whatever the graph, its strips are soon passed by the ranks alone. FDSM_GRAPHS=1..5000 draws others.
+#include "../../support/known_issue.h"
 #include "drawn_job.h"
 
 namespace fdsm::sim {
@@ -58,6 +59,20 @@ TEST(Graphs, InTheSteadyStateNoRankFaultsAndNoNodeHandlesAPage) {
     learn(job);
     expect_steady(job);
   });
+}
+
+// About one draw in 400 is not steady by then. Draws are tried until one is found.
+TEST(Graphs, RanksThatShareANodeAreNeverSlowToLearn) {
+  bool steady = true;
+  for (std::uint64_t seed = 585; steady && seed < 4000; ++seed) {
+    const Graph graph{seed};
+    if (graph.ranks.size() == graph.nodes) continue;
+    DrawnJob job{graph, seed};
+    job.start();
+    learn(job);
+    steady = work_of_nodes(job).empty();
+  }
+  KNOWN_ISSUE("shared-strips-slow-to-learn", steady);
 }
 
 TEST(Graphs, PlansHoldThroughCheckpoints) {
