@@ -43,7 +43,7 @@ On 9 ranks, the third step's load faults went from 522 to 1 once a start-up barr
 | --- | --- |
 | A wait whose page is never loaded | The wait counts as a load. The separate subscriptions for pages of flags are gone |
 | An invalidation of the old copy ended the new import | It spares later serials, and the owner keeps a request until its page is idle |
-| First touches passed for an array that ranks share, for 4,096 visits | Pages that nobody has written do not count. The term begins at two visits, and grows eightfold with each sign |
+| First touches passed for an array that ranks share, for 4,096 visits | Pages that nobody has written do not count. |
 | With waits, the first rank of a node had gone on before the last let go of the old copy | The import is promised at the first one's beat, and begins later |
 | Strips of two ranks of one node were taken for one, or put down to the other's flag | The invalidation names the rank |
 | A copy was dropped by plan before any invalidation had shown that it is rewritten | It stays until then |
@@ -63,6 +63,8 @@ On 9 ranks, the third step's load faults went from 522 to 1 once a start-up barr
 - **Retiring an import after 256 beats** left a long loop's way out unlearnt, since a retired page had no last use. The node now works that out from its log of sites when an import ends, so it can retire one at once.
   Having the rank publish its last use was not built: mailboxes count their own beats.
 - **Giving a site no script for eight visits,** and counting a shared array only at its second sign, had each cost global arrays time. Neither was taken.
+- **A term that began at two visits and grew eightfold** gave the global ocean on 8 nodes 168,000 and 216,000 faults in 15 steps, against 147,000 and 142,000 at the start.
+  One run that was cut short pointed at the term, and not at the writers' streams or replay's hand-backs, so it was taken out. That this restores the count has not been measured.
 - **Joining the cues of a node's readers** left each with its own trust and trials, and they took turns to end each other's imports. Copying the whole state cured that.
 - **Holding a strip back until all its pages had passed a trial** made one rank pull what another imported.
 - **One flag for both strips cannot take one trip.** The writer raises it while the reader still has the page. A message with the word's value would do, but the word may have been lowered before the wait began. The last line names such an edge.
@@ -71,6 +73,6 @@ On 9 ranks, the third step's load faults went from 522 to 1 once a start-up barr
 
 - The third step is steady in under half of the draws. Their strips lie side by side and are a few pages long, so streams run over at both ends.
 - On real processes under load, drawn graphs took 1.2 to 3 trips a round, and some edges rested after ranks had been held up. No idle machine was tried.
-- Replay's scripts are not merged with the learner, and the code has grown.
+- Replay's scripts are not merged with the learner, and the code has grown. Switching off `claims`, `updates` or `partings` moved four patterns by up to half, either way, in single runs on a crowded machine. That shows nothing, so none was deleted.
 - Threads that wait at the same time still call the node, which ends the import of their page.
 - A wait that outlasts the rank's patience ends its import, which then begins again.

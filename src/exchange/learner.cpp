@@ -16,10 +16,7 @@ constexpr std::uint8_t most_ignored = 2;
 constexpr std::uint64_t tested_by_scripts = 8;
 constexpr std::uint16_t rarest_keeping = 16384;
 constexpr std::uint32_t many_shared = 16;
-/// A rank that takes over its part of an array looks the same, but only once. So the term grows with each
-/// sign.
-constexpr std::uint32_t least_visits_left_to_replay = 2;
-constexpr std::uint32_t most_visits_left_to_replay = 4096;
+constexpr std::uint32_t visits_left_to_replay = 4096;
 constexpr std::int64_t most_hasty_misses = 4096;
 
 void append(std::vector<PageRun>& runs, PageId page) {
@@ -450,12 +447,8 @@ void Learner::store(PageId page, bool certain) {
     if (sharing_.size() >= most_mailboxes) sharing_.clear();
     Sharing& sharing = sharing_[*site];
     if (std::exchange(sharing.used_at, found->second.used_at) != found->second.used_at) sharing.pages = 0;
-    const bool shown = sharing.pages >= many_shared && sharing.certain;
     sharing.certain |= certain && found->second.certain;
-    if (++sharing.pages >= many_shared && sharing.certain && !shown) {
-      sharing.visits_left = sharing.term =
-          std::clamp(8 * sharing.term, least_visits_left_to_replay, most_visits_left_to_replay);
-    }
+    if (++sharing.pages >= many_shared && sharing.certain) sharing.visits_left = visits_left_to_replay;
   }
   forget(page);
 }

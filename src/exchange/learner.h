@@ -183,7 +183,6 @@ class Learner {
     std::uint64_t used_at = 0;
     std::uint32_t pages = 0;
     std::uint32_t visits_left = 0;
-    std::uint32_t term = 0;
     bool certain = false;  ///< Of one page's load and store. Streams run on into the next strip.
   };
 
