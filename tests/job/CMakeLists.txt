@@ -13,3 +13,7 @@ fdsm_user_test(job.unfinished test_unfinished.py)
 fdsm_user_test(job.steps test_steps.py)
 fdsm_user_test(job.released test_released.py)
 fdsm_user_test(job.memory test_memory.py)
+
+add_executable(test-whole-moment whole_moment.cpp)
+target_link_libraries(test-whole-moment PRIVATE fdsm fmt::fmt Threads::Threads)
+fdsm_user_test(job.whole_moment test_whole_moment.py TIMEOUT 600)
