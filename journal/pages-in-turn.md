@@ -46,6 +46,26 @@ Simulated, on six drawn shapes of 5 to 12 machines with 1 to 4 ranks each, whose
 
 The ocean on 4 hosts of 4, with a node a rank, made 9.0 handoffs between machines a step and makes 7.4; with barriers 10.7 and 7.6. Those are single runs.
 
+## What it costs elsewhere
+
+`fdsm bench` on 4 hosts of 3 ranks, 0.3 ms apart, in single runs of a second. The two builds also differ by other changes. Jain's index was above 0.999 in the first three.
+
+| a second | before | after |
+| --- | --- | --- |
+| `stores` | 1,628 | 1,641 |
+| `fetch-add` | 3,678 | 3,716 |
+| `lock-updates` | 579 | 612 |
+| `scatter`; `histogram` | 0.66; 0.75 | **0.52; 0.54** |
+
+The last row is **not settled**. Three more pairs of `scatter`, on crowded cores, were 2% quicker, 11% slower and 13% slower, and fetched no more pages.
+Six simulated rounds of scattered stores on that shape took 22.9 s over four seeds, 22.7 without the line, and 21.2 with the old planned order; seeds differ by more than that.
+There, with or without these changes, the rounds after the first took about twice as long as the first, which has no script.
+
+## The forcing
+
+Not changed, and only reckoned. It has 31 pages, and each of 400 ranks gets about four straight from rank 0. That is 6 MB a step from one machine, as much as all else that the twin's machine sends.
+Sending a strip once to a machine would cut it fourfold. Beyond that it needs readers that pass imports on, as they do copies.
+
 ## What failed, and wrong guesses
 
 - **Followers without doors** showed no gain in one run on 4 hosts of 4. The page reaches a machine's first writer two or three trips after its fault, and the others' requests need two to get there.
@@ -59,4 +79,4 @@ The ocean on 4 hosts of 4, with a node a rank, made 9.0 handoffs between machine
 
 - The bound on fairness starts when a request joins the queue. Counted from the fault, among writers that never pause, another has had up to 6 turns, with the line or without it.
 - A handoff on one machine is no quicker. It needs the rank to pass the page itself, or to give up its core before its work at the barrier.
-- Nothing here was timed on 100 machines. A page of the reference ocean has about 18 machines, so it should take about 21 trips.
+- The ocean's step was not timed on idle cores, and nothing here on 100 machines. A page of the reference ocean has about 18 machines, so it should take about 21 trips.

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -40,7 +42,7 @@ std::uint16_t place_in_order(const Context& context) {
   const auto hosts = std::span(context.hosts);
   const std::size_t self = raw(context.self.node);
   std::size_t number = self;
-  if (self < hosts.size()) {
+  if (self < hosts.size() && !planted("plan-parts-a-machine")) {
     const auto mates = std::ranges::count(hosts.first(self), hosts[self].machine, &Host::machine);
     const int bits = static_cast<int>(std::bit_width(std::ranges::max(hosts, {}, &Host::machine).machine));
     if (bits < 16 && mates << bits <= UINT16_MAX)
