@@ -152,7 +152,8 @@ TEST(Wire, KindsAndFlagsOutOfRangeAreRefused) {
   EXPECT_THAT(refusal(msg::Request{.kind = static_cast<msg::Request::Kind>(200)}), HasSubstr("out of range"));
 
   auto bytes = encoded({.casual = {msg::Arrive{}}});
-  bytes[encoded({}).size()] = std::byte{std::variant_size_v<Message>};
+  *std::ranges::mismatch(bytes, encoded({.casual = {msg::Fetch{}}})).in1 =
+      std::byte{std::variant_size_v<Message>};
   EXPECT_THAT(refusal(bytes), HasSubstr("unknown kind of message"));
 }
 
