@@ -64,7 +64,7 @@ On 9 ranks, the third step's load faults went from 522 to 1 once a start-up barr
   Having the rank publish its last use was not built: mailboxes count their own beats.
 - **Giving a site no script for eight visits,** and counting a shared array only at its second sign, had each cost global arrays time. Neither was taken.
 - **A term that began at two visits and grew eightfold** gave the global ocean on 8 nodes 168,000 and 216,000 faults in 15 steps, against 147,000 and 142,000 at the start.
-  One run that was cut short pointed at the term, and not at the writers' streams or replay's hand-backs, so it was taken out. That this restores the count has not been measured.
+  One run that was cut short pointed at the term, and not at the writers' streams or replay's hand-backs, so it was taken out. Six steps then took 169,000 faults and 957,000 pages, against 155,000 and 1,217,000 at the start, in one pair of runs on a crowded machine.
 - **Joining the cues of a node's readers** left each with its own trust and trials, and they took turns to end each other's imports. Copying the whole state cured that.
 - **Holding a strip back until all its pages had passed a trial** made one rank pull what another imported.
 - **One flag for both strips cannot take one trip.** The writer raises it while the reader still has the page. A message with the word's value would do, but the word may have been lowered before the wait began. The last line names such an edge.
