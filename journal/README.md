@@ -68,6 +68,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Checkpoints in memory](memory-checkpoints.md) | current |
 | [A cheaper saved page](parcels.md) | current, but for the owner's path: see [owners-extents.md](owners-extents.md), and for even shares: see [early-saves.md](early-saves.md) |
 | [Extents at owners](owners-extents.md) | current, but for early saves: see [early-saves.md](early-saves.md) |
+| [Large ranks, and many ranks on one node](large-ranks.md) | current |
 | [Keeping the disks busy](early-saves.md) | current |
 | [Saves beside running ranks](saves-beside-ranks.md) | current |
 | [The cost of a moved page and of a saved page](bulk-path.md) | current |

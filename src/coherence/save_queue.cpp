@@ -58,20 +58,16 @@ bool SaveQueue::take_next(Recall& recall, std::vector<Page*>& lot) {
   return true;
 }
 
-// A shard that an outsider waits for has come out of its turn, and so last. The others get a run in each lot
-// by turns, since keepers give up a tenant whose saves have stopped.
 bool SaveQueue::take_recalled() {
   std::vector<Page*> lot;
-  if (recalls_.empty() || !take_next(recalls_[lots_ % recalls_.size()], lot)) return false;
-  ++lots_;
-  for (Recall& recall : recalls_ | std::views::reverse) {
-    while (take_next(recall, lot)) {
-    }
+  bool any = false;
+  for (Recall& recall : recalls_) {
+    while (take_next(recall, lot)) any = true;
     if (!recall.runs.empty()) break;
   }
   std::erase_if(recalls_, [](const Recall& recall) { return recall.runs.empty(); });
   cut(lot, true);
-  return true;
+  return any;
 }
 
 bool SaveQueue::take_oldest() {

@@ -47,8 +47,7 @@ class SaveQueue {
   LocalWork& local_;
   const Release& release_;
   Cutter& cutter_;
-  std::vector<Recall> recalls_;  ///< The newest last.
-  std::size_t lots_ = 0;
+  std::vector<Recall> recalls_;      ///< The newest last.
   std::uint64_t taken_through_ = 0;  ///< Both are places in the order of dirty pages.
   std::uint64_t gathered_through_ = 0;
   std::size_t wakes_left_ = 0;  ///< In this turn,

@@ -15,6 +15,9 @@ namespace {
 constexpr int idle_leases = 20;
 /// Hiding a page may copy it.
 constexpr std::uint64_t pages_hidden_a_tick = 1024;
+/// A shard with more may have to wait for its saves, for up to so many leases from its recall.
+constexpr std::size_t most_pages_in_no_time = 64;
+constexpr int longest_postponement = 100;
 constexpr std::uint8_t most_wakings = 12;
 
 template <class Value>
@@ -348,9 +351,14 @@ void Tenancies::on(Peer from, const msg::Vacate& vacate) {
 // Outsiders name the shards that they wait for only while such a job holds the block. Launchers do not, and
 // need the first shard, which has the job record.
 bool Tenancies::postpones(ShardId shard, const Tenancy& tenancy, bool awaited) {
-  return tenancy.state == State::active && !tenancy.lapsed && !awaited && shard != ShardId{0} &&
-         context_.era.exclusive % 2 == 1 && !planted("recalls-all-at-once") &&
-         !recall_line_.lets_through(shard, holdings(shard).pages);
+  if (tenancy.lapsed || context_.era.exclusive % 2 == 0) return false;
+  // The shards that go together can take longer than a lease, and its saves may be the last of them.
+  if (tenancy.state == State::vacating) {
+    return vacating_.size() > 1 && holdings(shard).pages > most_pages_in_no_time &&
+           context_.now < tenancy.recalled_at + longest_postponement * context_.settings.lease;
+  }
+  return tenancy.state == State::active && !awaited && shard != ShardId{0} &&
+         !planted("recalls-all-at-once") && !recall_line_.lets_through(shard, holdings(shard).pages);
 }
 
 void Tenancies::on(Peer from, const msg::Leave& leave) {
