@@ -113,6 +113,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [What a job goes on from, and what it waits for](resuming.md) | partly replaced by [continue-only-when-asked.md](continue-only-when-asked.md) and [job-record-state-machine.md](job-record-state-machine.md) |
 | [The first step after a restart](restarts.md) | current |
 | [Pages come back ahead of their faults](reloading.md) | current |
+| [The step that meets a lost machine](a-lost-machine.md) | current |
 | [Where a protected job's time goes](cost-of-protection.md) | current |
 | [A node for each rank, up to 1,000](nodes-on-a-host.md) | current |
 | [A host's ranks can share a node, but do not by default](shared-nodes.md) | current |

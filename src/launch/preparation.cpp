@@ -110,12 +110,13 @@ job::NodeSet Preparation::suspects(const JobRecord& record) {
   if (!record.after_loss) return {};
   if (!roll_.silent.valid() || roll_.attempt != record.attempt) call_roll(record);
   const Duration lease = site_.config.lease;
+  const bool is_over = roll_.silent.wait_for(Duration{}) == std::future_status::ready;
   // If the lost host has left the record meanwhile, the others answer sooner than it would be given up on.
-  if (record.usable != roll_.usable && roll_.silent.wait_for(Duration{}) != std::future_status::ready)
+  if (record.usable != roll_.usable && !is_over)
     return credible(silent_nodes(record.usable, lease / 3), record.usable);
-  // Some may have been started again since, or only have been slow.
   const job::NodeSet silent = credible(roll_.silent.get() & record.usable, record.usable);
-  return silent_nodes(silent, lease / 12);
+  // Some may have been started again since, or only have been slow.
+  return is_over ? silent_nodes(silent, lease / 12) : silent;
 }
 
 job::NodeSet Preparation::silent_nodes(const job::NodeSet& usable, Duration patience) const {

@@ -91,7 +91,10 @@ TEST(MemoryCheckpoints, WhatWasStoredOverUnseenBytesNeverPassesForThem) {
   MemoryStory story;
   move_with_overlay(story, 2);
   story.change_record([](job::JobRecord& record) { record.memory = {}; });
-  EXPECT_EQ(story.restart({story.node_of(0), story.node_of(1)}), 1U);
+  for (Process* rank : story.ranks) rank->kill();
+  ASSERT_EQ(story.resume({story.node_of(0), story.node_of(1)}), 1U);
+  story.finish(story.begin(story.ranks[1]->touch(JobStory::other_word.page, Access::write)));
+  EXPECT_EQ(story.words(), std::pair(1UL, 1UL));
 }
 
 TEST(MemoryCheckpoints, AnyTwoHostsMayBeLost) {
@@ -226,10 +229,12 @@ TEST(MemoryCheckpoints, AWriteOfAnotherThreadOutlastsTheRestoreThatItHasWaitedFo
   for (Process* rank : story.ranks) rank->kill();
   story.ranks = story.start_job({story.bystanders()[2], story.bystanders()[3]});
   Pending<Answer> written;
-  story.lose([&](NodeId, NodeId, const Batch& batch) {
+  int claims = 0;
+  story.lose([&](NodeId from, NodeId, const Batch& batch) {
     if (!written && carries<msg::Census>(batch))
       written = story.begin(story.ranks[1]->write(Story::word, 99));
-    return false;
+    // A write that did not wait would then come first.
+    return from == story.node_of(0) && carries<msg::Adopt>(batch) && ++claims <= 2;
   });
   ASSERT_EQ(story.all_call(story.ranks, restore(), 10s), 1U);
   EXPECT_FALSE(written->has_value());

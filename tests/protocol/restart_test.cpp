@@ -266,17 +266,13 @@ TEST(Restart, RankThatJoinsASurvivorGetsItsPagesAfterAFewLoads) {
 TEST(Restart, ReloadGoesOnAfterAResetThatInterruptsIt) {
   JobStory story;
   lose_a_run(story, 5);
-  bool withheld = true;
-  story.lose([&](NodeId, NodeId to, const Batch& batch) {
-    return withheld && to == story.node_of(1) && carries<msg::Regained>(batch);
-  });
+  const NodeId steward = story.view().steward.node;
+  story.lose(
+      [&](NodeId, NodeId to, const Batch& batch) { return to == steward && carries<msg::Adopt>(batch); });
   story.begin(story.ranks[1]->touch(PageId{0}, Access::write));
   story.wait(20ms);
-  const NodeId keeper = story.keepers().back();
-  story.host(keeper).crash();
-  story.host(keeper).start();
-  story.wait(100ms);
-  withheld = false;
+  ASSERT_EQ(counters_of(story, story.node_of(1)).pages_adopted, 0U);
+  story.destroy(steward);
   story.wait(5s);
   expect_at_hand(story, 4);
 }
@@ -294,7 +290,7 @@ TEST(Restart, RestoreAlsoReplacesAKeeperThatIsGone) {
   ASSERT_TRUE(story.store(*story.ranks[0], 3));
   story.wait(20s);
   EXPECT_EQ(story.disks_with(3), 0U) << "a later reset has recalled the page";
-  EXPECT_EQ(story.disks_with(1) >= quorum, true);
+  EXPECT_GE(story.disks_with(1), quorum);
 }
 
 TEST(Restart, MovedRankAdoptsNoPageOfWhichACopyWasReclaimed) {
