@@ -47,4 +47,5 @@ Claimed pages were first opened in the order of their pieces, which 10 of 183 se
 
 The lowest node now logs how long each part of a restore took. Here that was 81 to 269 ms to gather the ranks, 39 to 111 to order it, 512 to 925 to put the shards back, and 11 to 34 to finish, or 389 with a memory checkpoint.
 
-In both runs that had a third step after the restart, some ranks spent 3.3 s writing their strips, with next to no processor time. That is about 330 round trips. It was so before these changes too, and was not traced.
+**The third step after a restart is now the slowest,** in all four runs that had one: 4.7 to 8.9 s. In two, some ranks spent 3.3 s writing their strips, with next to no processor time, which is about 330 round trips. One of those was before these changes.
+In the latest, the moved rank waited 5.7 s for its halos. It looks like a page a trip while the strips are planned anew, and was not traced.
