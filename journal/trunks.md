@@ -72,7 +72,7 @@ Nine hosts, with a one-way delay of 10 ms. Single runs; steps 9 to 11. *After* i
 
 The floors for trips are met, and that for packets with one rank a host. With four, the 36 nodes still send 16,500 packets in a step of two seconds. The bytes of so few steps vary: the twin has also shown 49.
 
-Before trunks, on cores that 40 other processes wanted too, nine hosts of four took 841 and 1,344 trips, and on idle ones 371 with waits. That collapse was not traced.
+Before trunks, on cores that 40 other processes wanted too, nine hosts of four took 841 and 1,344 trips, and on idle ones 371 with waits. That collapse was not traced. On such cores neither the old version nor the new finished 11 steps in 110 s.
 
 ## Checks
 
