@@ -46,6 +46,8 @@ So the job record names the last concluded restore and what it took up, and allo
 | Locks | Their tables go back to the base. So a section that was left half done, or a dead holder that was told of, calls for a synced one |
 | A meeting to confirm the copies | Not needed. Each node waits for its own before the next checkpoint's first meeting, which is when the one before may go |
 
+One planted bug was never caught, and was removed: not waiting for operations that are on their way. Those are unacknowledged, and no store can follow from them while all nodes are frozen, so no check can tell. The wait stays.
+
 ## Figures
 
 The ocean on 16 ranks and 16 cores, a node a rank, 24 MB each. The machine's other cores were overloaded, and steps without any checkpoint had a mean 10% above their median of 30 ms. Each figure is one run.
@@ -82,3 +84,4 @@ A silent host among six cost 7.9 s in one run: 5.6 until the ranks computed, 57 
 A checkpoint costs 35 to 50 ms, and the twin's about 13. With one at each step, an average node spent about 9 ms copying bytes, 3 on hashes and their cache misses, 2 on packing, and 15 polling.
 A piece is copied nine times on its way to two holders, where the twin copies three times. Ranks with much sea have about twice the average work.
 On one machine the holders could map the sender's pieces. A node that all ranks share sends with one thread, and has not been measured.
+Between machines the pieces share the narrow window for bulk, 128 KB a round trip. With 70 fields and a delay of 5 ms, a job took only one in its first 9 s, probably for that reason, and its silent host was waited for 11.6 s.

@@ -46,8 +46,7 @@ Task Checkpoints::list_changes(bool& listed) {
   }
   // A restore frees the locks, and takes what their tables say of dead holders from the synced checkpoint.
   const bool in_section = (use_locks() || must_prepare_again_) && !planted("memory-cuts-a-section");
-  while (!in_section && coherence_.local().block_bundles_pending() && !planted("memory-cuts-an-operation"))
-    co_await call_.pause();
+  while (!in_section && coherence_.local().block_bundles_pending()) co_await call_.pause();
 
   // A rank that has seen the stop while it recorded its files takes this checkpoint for the run's last.
   const bool stops = context_.stopping();

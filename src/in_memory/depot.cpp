@@ -50,10 +50,10 @@ bool Depot::make_way(MemoryId next, MemoryId kept) {
   return true;
 }
 
-void Depot::add(const Portion& portion, std::uint32_t index, Piece piece) {
+void Depot::add(const Portion& portion, std::uint32_t index, const Piece& piece) {
   Held& held = held_.try_emplace({portion.of.id, portion.rank}, portion).first->second;
   const std::size_t bytes = piece.memory();
-  if (!held.pieces.try_emplace(index, std::move(piece)).second) return;
+  if (!held.pieces.try_emplace(index, piece).second) return;
   held.bytes += bytes;
   context_.counters.memory_held = (bytes_ += bytes) / page_size;
 }
@@ -71,10 +71,10 @@ void Depot::on(Peer from, msg::Deposit deposit) {
   if (deposit.attempt <= context_.era.ended || deposit.index >= portion.pieces)
     return void(++context_.counters.messages_refused);
   const PieceId id{portion.of.id, portion.rank, deposit.index};
-  Piece piece{std::move(deposit.extent), deposit.checksum};
+  const Piece piece{std::move(deposit.extent), deposit.checksum};
   const bool takes =
       make_way(portion.of.id, deposit.kept) && (piece.memory() <= room() || find(id) != nullptr);
-  if (takes) add(portion, deposit.index, std::move(piece));
+  if (takes) add(portion, deposit.index, piece);
   if (!takes && portion.of.id == newest_)
     drop_if([&](const Portion& held) { return held.of.id == id.checkpoint && held.rank == id.rank; });
   links_.post(from.node, msg::Deposited{id, !takes});

@@ -25,7 +25,7 @@ class Depot {
   bool make_way(MemoryId next, MemoryId kept);
   /// The bytes that it can still take.
   [[nodiscard]] std::size_t room() const { return limit() - std::min(limit(), bytes_); }
-  void add(const Portion& portion, std::uint32_t index, Piece piece);
+  void add(const Portion& portion, std::uint32_t index, const Piece& piece);
   [[nodiscard]] const Piece* find(PieceId piece) const;
 
   void on(Peer from, msg::Deposit deposit);
