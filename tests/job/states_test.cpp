@@ -140,6 +140,8 @@ std::vector<Event> events_for(const World& world) {
     for (const bool stops : {false, r.stop == Stop::asked || r.move == Stop::asked})
       events.emplace_back(Commit{.attempt = r.attempt, .stops = stops});
   events.push_back(world.truth.ordered ? Event{ConcludeRestore{r.attempt}} : OrderRestore{r.attempt});
+  if (world.truth.restored)
+    events.emplace_back(NoteMemoryCheckpoint{r.attempt, {.id = {r.restore, 1}, .base = r.checkpoint}});
   if (world.truth.ordered && !r.has_checkpoint)
     events.emplace_back(Commit{.attempt = r.attempt, .for_restore = true});
   if (r.has_checkpoint && r.contents != Contents::mid_step && !r.left_unrestorable() &&
