@@ -15,7 +15,7 @@
 #include <atomic>
 #include <csignal>
 #include <filesystem>
-#include <mutex>
+#include <functional>
 #include <random>
 #include <thread>
 #include <vector>
@@ -31,6 +31,8 @@ constexpr Word cell_words = page_words - 1;
 constexpr Word stretch_rounds = 64;
 
 fdsm_t* dsm = nullptr;
+/// It changes only while no alarm is set.
+std::function<void()> on_alarm;
 
 Word mix(Word a, Word b, Word c = 0) {
   Word value = (a * 0x9e3779b97f4a7c15 + b) * 0xbf58476d1ce4e5b9 + c;
@@ -213,6 +215,7 @@ struct Mood {
     prowls = random() % 2 == 0;
     sums = random() % 4 == 0;
     interrupts = random() % 6 == 0;
+    alarmed = interrupts || random() % 3 == 0;
     ending = random() % 12;
   }
   Word shift;   ///< Of the parts among the ranks.
@@ -221,6 +224,7 @@ struct Mood {
   bool prowls;
   bool sums;
   bool interrupts;
+  bool alarmed;  ///< A signal's handler touches the block.
   Word ending;
 };
 
@@ -243,9 +247,17 @@ class Rank {
     const Part& part = parts_[(self_ + mood.shift) % parts_.size()];
     {
       const std::jthread prowler{[&, seed = random_()](const std::stop_token& token) {
-        for (Random random{seed}; mood.prowls && !token.stop_requested();) prowl(part, mood, random);
+        for (Random random{seed}; mood.prowls && !token.stop_requested();) {
+          prowl(part, mood, random);
+          if (mood.rarity != 0 && random() % mood.rarity == 0) wait_out_of_turn(part, random);
+          std::this_thread::sleep_for(std::chrono::microseconds{random() % 300});
+        }
       }};
-      ::ualarm(mood.interrupts ? 700 : 0, 700);
+      on_alarm = [&, seed = random_()] {
+        Random random{mix(seed, ++alarms_)};
+        mood.interrupts ? void(fdsm_interrupt(dsm)) : prowl(part, mood, random);
+      };
+      ::ualarm(mood.alarmed ? 1500 : 0, 1500);
       for (Word made = 0; made < stretch_rounds; ++made) go_round(part, mood, ++round_);
       ::ualarm(0, 0);
     }
@@ -259,7 +271,7 @@ class Rank {
     Word imported = 0;
     check(fdsm_counter(dsm, "pages_imported", &imported));
     check(fdsm_allreduce(dsm, &imported, 1, FDSM_UINT64, FDSM_SUM));
-    if (self_ == 0) fmt::print("round {} is over, with {} pages imported\n", round_, imported);
+    if (self_ == 0) fmt::print("round {} is over, with {} pages imported\n", round_.load(), imported);
     if (mood.ending == 3) ::mlockall(MCL_CURRENT | MCL_FUTURE);
     if (mood.ending == 4) ::munlockall();
     if (mood.ending == 2 && stretch_ % 2 == 0) restore();
@@ -268,11 +280,13 @@ class Rank {
 
  private:
   void restore() {
-    check(fdsm_restore(dsm, &round_));
+    Word round = 0;
+    check(fdsm_restore(dsm, &round));
+    round_ = round;
     block_.open_ledger(folder_);
     for (Word page = 0; self_ == 0 && page < versions_.size(); ++page) block_.assume(page, versions_[page]);
     check(fdsm_barrier(dsm));
-    stretch_ = std::max(stretch_, round_ / stretch_rounds);
+    stretch_ = std::max(stretch_, round / stretch_rounds);
     if (block_.at(0) != block_.version(0)) fail("the sum is not the checkpoint's");
     const Part& own = parts_[self_];
     for (Word page = own.all.first; page < own.field.end; ++page) block_.load(page);
@@ -288,7 +302,13 @@ class Rank {
     block_.touch_quietly(part.all.any(random));
     block_.touch_quietly(parts_[random() % parts_.size()].field.any(random));
     if (mood.rarity != 0 && random() % (4 * mood.rarity) == 0) touch_out_of_turn(part, random(), random);
-    std::this_thread::sleep_for(std::chrono::microseconds{random() % 300});
+  }
+
+  /// For a flag that is raised already.
+  void wait_out_of_turn(const Part& part, Random& random) const {
+    const Word round = round_;
+    const Word flag = parts_[part.sources[random() % part.sources.size()].part].flag(round);
+    if (round > 2) insist([&] { return fdsm_wait_at_least(dsm, flag * sizeof(Word), round - 2); });
   }
 
   void touch_out_of_turn(const Part& part, Word whim, Random& random) const {
@@ -362,7 +382,8 @@ class Rank {
   std::vector<Part> parts_;
   Checked block_;
   std::vector<Word> versions_;  ///< Of each page, at the last checkpoint.
-  Word round_ = 0;
+  std::atomic<Word> round_ = 0;
+  std::atomic<Word> alarms_ = 0;
   Word stretch_ = 0;
 };
 
@@ -375,7 +396,11 @@ int main(int count, char** arguments) {
   void* base = nullptr;
   check(fdsm_map(dsm, &base));
   fmt::print("rank {} is process {}\n", fdsm_rank(dsm), ::getpid());
-  (void)std::signal(SIGALRM, [](int) { fdsm_interrupt(dsm); });
+  (void)std::signal(SIGALRM, [](int) {
+    const int error = errno;
+    on_alarm();
+    errno = error;
+  });
   const bool waits = std::string_view{arguments[1]} == "waits";
   Rank rank{waits, std::stoull(arguments[2]), arguments[3], static_cast<Word*>(base)};
   while (rank.go_through_stretch()) continue;
