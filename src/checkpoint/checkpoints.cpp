@@ -171,6 +171,8 @@ Task Checkpoints::take() {
   bool in_memory = false;
   if (tries_memory) co_await take_in_memory(in_memory);
   if (call_.answer.outcome == rank_is_late) co_await await_the_late();
+  // That tells the ranks that a restore may still go back past this one.
+  if (in_memory && call_.going()) call_.answer.report = Combined{};
   if (in_memory || !call_.going()) co_return;
   if (meant_for_memory) ++context_.counters.memory_refusals;
   pacer_.note_synced(meant_for_memory);

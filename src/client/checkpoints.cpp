@@ -107,6 +107,8 @@ int see_out(Attachment& self, OpenCall& call, Answer answer) {
     made.copies = copies_of(call);
     answer = answer_node(self, made);
   }
+  if (answer.outcome == Outcome::ok && !std::holds_alternative<Combined>(answer.report))
+    self.private_state.note_synced_checkpoint();
   return answer.outcome == Outcome::invalid && call.failure ? fail(Outcome::invalid, call.failure->cause)
                                                             : raw(answer.outcome);
 }
@@ -171,7 +173,6 @@ int checkpoint(fdsm_t* dsm, Purpose::Kind kind, std::uint64_t step, Occasion occ
     });
     if (code != FDSM_OK) return code;
     self.steps.note_checkpoint(began);
-    self.private_state.note_checkpoint();
     return rehearsal::note_checkpoint(self, step);
   });
 }

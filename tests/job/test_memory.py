@@ -1,10 +1,11 @@
 """A job that calls fdsm_step goes on from a checkpoint in memory, unless that might not be right."""
 
+import itertools
 import re
 import sys
 import unittest
 
-from user import FDSM, UserTest, attempt
+from user import FDSM, UserTest, attempt, run
 
 # Each rank changes one page in every step, and takes turns at another. Rank 1 is killed in some steps.
 MODEL = """
@@ -31,6 +32,32 @@ while step < 60:
     exec(each_step)
     block.step(step)
 assert own[0] == 60
+"""
+# No synced checkpoint has the variable or the file. The first attempt is killed after so many steps, if any.
+GOES_BACK = """
+import fdsm, numpy, os, sys
+block = fdsm.attach()
+late, killed_at = sys.argv[1] == "late", int(sys.argv[2])
+count = numpy.full(1, 100)
+other = numpy.zeros(1)
+block.protect("other", other)
+block.keep_file("log")
+late or block.protect("count", count)
+# The first makes room for them, and the next checkpoint would then be a synced one.
+block.restore()
+first = block.restore()
+late and block.protect("count", count)
+assert count[0] == 100 + first
+for step in range(first + 1, first + 6):
+    count += 1
+    block.rank or print(step, file=open("log", "a"), flush=True)
+    block.step(step)
+    if step == killed_at and block.rank == 1 and not os.path.exists("struck"):
+        open("struck", "w").close()
+        os.kill(os.getpid(), 9)
+step = block.restore()
+lines = len(open("log").readlines()) if os.path.exists("log") else 0
+os.write(1, f"from {first} back to {step}: {count[0]}, {lines} lines\\n".encode())
 """
 KILL_ITS_NODE = "os.kill(int(open(os.path.dirname(os.environ['FDSM_SOCKET']) + '/pid').read().split()[0]), 9)"
 
@@ -69,6 +96,16 @@ class Memory(UserTest):
         self.restarts("--memory-checkpoints", "every-step", setup=setup, each_step=each_step)
         self.assertIn("which was in memory", self.output)
         self.assertEqual((self.folder / "log").read_text().split(), [str(step) for step in range(1, 61)])
+
+    def test_a_restore_that_goes_back_past_them_gives_a_variable_its_first_value(self):
+        for when, killed_at in itertools.product(("early", "late"), (0, 4)):
+            with self.subTest(when=when, killed_at=killed_at):
+                folder = self.folder / f"{when}-{killed_at}"
+                folder.mkdir()
+                command = FDSM, "run", "-n", 3, "--size", "4M", "--memory-checkpoints", "every-step"
+                output = run(*command, "--", sys.executable, "-c", GOES_BACK, when, killed_at, cwd=folder)
+                first = "[34]" if killed_at else "0"
+                self.assertEqual(len(re.findall(f"from {first} back to 0: 100, 0 lines", output)), 3, output)
 
     def test_restarts_that_get_further_are_not_counted_against_the_job(self):
         options = "--memory-checkpoints", "every-step", "--max-restarts", 2

@@ -266,9 +266,9 @@ int PrivateState::check_copies(Attachment& caller, Taken taken) {
   return intact ? FDSM_OK : arrays::report(intact.error());
 }
 
-void PrivateState::note_checkpoint() {
+void PrivateState::note_synced_checkpoint() {
   const std::lock_guard lock{mutex_};
-  variables_.note_checkpoint();
+  variables_.note_synced_checkpoint();
 }
 
 int PrivateState::before_restore(Attachment& self) {
