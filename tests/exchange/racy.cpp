@@ -62,11 +62,16 @@ void insist(const auto& call) {
 Word cell(Word page, Word word, Word version) {
   if (version == 0) return 0;
   switch (mix(page, version / 24) % 6) {
-    case 0: return mix(page, word, (version + word) / 97);
-    case 1: return word == page % cell_words ? version % 251 << 24 : 0;
-    case 2: return version % 3 == 0 ? 0 : mix(page, word, version % 3);
-    case 3: return mix(page, word, version / 3);
-    default: return mix(page, word, version);
+    case 0:
+      return mix(page, word, (version + word) / 97);
+    case 1:
+      return word == page % cell_words ? version % 251 << 24 : 0;
+    case 2:
+      return version % 3 == 0 ? 0 : mix(page, word, version % 3);
+    case 3:
+      return mix(page, word, version / 3);
+    default:
+      return mix(page, word, version);
   }
 }
 
@@ -160,7 +165,8 @@ class Checked {
     const Word oldest = ledger_[page].over;
     if (by_call) check(fdsm_read(dsm, page * FDSM_PAGE_SIZE, cells.data(), sizeof cells));
     // Stores go upwards, so no word may be older than one that was loaded before it.
-    for (Word word = cell_words; !by_call && word-- > 0;) cells.at(word) = at(page * page_words + word).load();
+    for (Word word = cell_words; !by_call && word-- > 0;)
+      cells.at(word) = at(page * page_words + word).load();
     const Word newest = ledger_[page].begun;
     for (Word word = cell_words, version = oldest; word-- > 0;) {
       while (version <= newest && cell(page, word, version) != cells.at(word)) ++version;
@@ -176,7 +182,8 @@ class Checked {
     const Word least = ledger_[0].over;
     ++ledger_[0].begun;
     const Word found = at(0).fetch_add(1);
-    if (found < least || found >= ledger_[0].begun) fail(fmt::format("the sum is {}, after {}", found, least));
+    if (found < least || found >= ledger_[0].begun)
+      fail(fmt::format("the sum is {}, after {}", found, least));
     ++ledger_[0].over;
   }
 
@@ -287,7 +294,9 @@ class Rank {
     for (Word page = 0; self_ == 0 && page < versions_.size(); ++page) block_.assume(page, versions_[page]);
     check(fdsm_barrier(dsm));
     stretch_ = std::max(stretch_, round / stretch_rounds);
-    if (block_.at(0) != block_.version(0)) fail("the sum is not the checkpoint's");
+    if (block_.at(0) != block_.version(0))
+      fail(
+          fmt::format("the sum is {} at step {}, and not {}", block_.at(0).load(), round, block_.version(0)));
     const Part& own = parts_[self_];
     for (Word page = own.all.first; page < own.field.end; ++page) block_.load(page);
     check(fdsm_barrier(dsm));
@@ -313,12 +322,18 @@ class Rank {
 
   void touch_out_of_turn(const Part& part, Word whim, Random& random) const {
     switch (whim % 7) {
-      case 3: return block_.load(parts_[random() % parts_.size()].field.any(random));
-      case 4: return block_.store(parts_[random() % parts_.size()].field.any(random));
-      case 0: return block_.store(page_of_a_source(part, random));
-      case 1: return block_.load(page_of_a_source(part, random));
-      case 2: return block_.load(parts_[random() % parts_.size()].all.any(random));
-      default: return block_.store(part.all.any(random));
+      case 3:
+        return block_.load(parts_[random() % parts_.size()].field.any(random));
+      case 4:
+        return block_.store(parts_[random() % parts_.size()].field.any(random));
+      case 0:
+        return block_.store(page_of_a_source(part, random));
+      case 1:
+        return block_.load(page_of_a_source(part, random));
+      case 2:
+        return block_.load(parts_[random() % parts_.size()].all.any(random));
+      default:
+        return block_.store(part.all.any(random));
     }
   }
 
@@ -331,14 +346,28 @@ class Rank {
     const Word page = random_() % 2 == 0 ? page_of_a_source(part, random_) : part.all.any(random_);
     // An interrupt leaves the outcome of most calls open.
     switch (mood.interrupts ? whim % 9 : whim % 14) {
-      case 0: return true;
-      case 1: std::this_thread::sleep_for(std::chrono::microseconds{random_() % 4000}); break;
-      case 9: block_.load(page, true); break;
-      case 10: block_.store(page, true); break;
-      case 11: check(fdsm_prefetch(dsm, page * FDSM_PAGE_SIZE, FDSM_PAGE_SIZE, random_() % 2 == 0)); break;
-      case 12: check(fdsm_sync(dsm)); break;
-      case 13: touch_in_child(part); break;
-      default: touch_out_of_turn(part, whim / 14, random_);
+      case 0:
+        return true;
+      case 1:
+        std::this_thread::sleep_for(std::chrono::microseconds{random_() % 4000});
+        break;
+      case 9:
+        block_.load(page, true);
+        break;
+      case 10:
+        block_.store(page, true);
+        break;
+      case 11:
+        check(fdsm_prefetch(dsm, page * FDSM_PAGE_SIZE, FDSM_PAGE_SIZE, random_() % 2 == 0));
+        break;
+      case 12:
+        check(fdsm_sync(dsm));
+        break;
+      case 13:
+        touch_in_child(part);
+        break;
+      default:
+        touch_out_of_turn(part, whim / 14, random_);
     }
     return false;
   }
