@@ -70,3 +70,52 @@ With a checkpoint every four steps, one machine lost power, and stayed down with
 
 The last ones were the five ranks that had moved, and so fetched their pages from keepers as they touched them, in up to 6 s. One of those had moved to a starved machine.
 Three seconds go between the start of the ranks and their first step, and the first twenty subcycles take 2 s more than later ones while the plans are learnt again.
+
+## With plans for every edge, trunks, pulses and checkpoints in memory, at f802f2fe
+
+Another cluster of the same kind, which was four times as quick for the twin. Single runs of 14 steps, in this order, with one digest.
+
+| ms | the twin | **f802f2fe** | 566e7be7 |
+| --- | --- | --- | --- |
+| **A step:** median; mean | 273; 274 | **806; 916** | 2,607; 2,624 |
+| The limit, and how many times that | 134: 2.0 | 129: **6.2** | 131: 20 |
+| The first four steps | 365, 304, 287, 268 | 1,413, 988, 1,987, 682 | 3,117, 1,915, 2,352, 3,376 |
+| *Into the step, when half of the machines, 90% and the last had finished* | | | |
+| Halos and forcing | 50, 56, 61 | 158, 361, 395 | 304, 377, 1,297 |
+| Water | 60, 67, 76 | 172, 374, 411 | 322, 393, 1,319 |
+| Ice, 120 subcycles | 274, 277, 282 | 693, 696, 698 | 2,473, 2,501, 2,514 |
+| Sums | 275, 284, 298 | 787, 788, 820 | 2,607, 2,610, 2,626 |
+| `fdsm_step` | | 806, 807, 820 | 2,607, 2,610, 2,629 |
+| *One wait: typical, and the slowest 1%* | | | |
+| For halos and forcing | 42; 254 | 151; 1,112 | 285; 1,274 |
+| In a subcycle | 1.4; 9.4 | 2.0; 43 | 5.3; 174 |
+| For the sums | 0; 28 | 98; 528 | 178; 2,162 |
+| *A rank's time, until 90% had finished* | | | |
+| Computing | 5.8% | 2.0% | 0.8% |
+| Preempted or faulting while it computes | 0.6% | 1.0% | 0.7% |
+| Sending, polling or faulting | 11% | 4.1% | 3.4% |
+| Asleep: for halos, neighbours, sums | 15%, 66%, 1% | 27%, 50%, 12% | 14%, 72%, 9% |
+| Asleep in checkpoints | | 4.9% | 0.6% |
+| *The median machine's four cores in a mean step* | | | |
+| Ranks; nodes; tunnel and kernel | 187; 0; 214 | 293; 135; 296 | 498; 575; 1,029 |
+| Idle | 681 | 2,663 | 8,470 |
+| Its disk is busy | 1 | 3 | 67 |
+| Packets and MB sent | 2,236; 6.6 | 1,775; 8.0 | 7,399; 26, with a synced checkpoint |
+| *The last machine* | | | |
+| Stolen by its host: the median machine; the worst | 1; 54 | 1; 115 | 15; **6,420** |
+| Why it was last | None was last often | None was last often: they wait for the forcing | One was starved, and its neighbour waited |
+
+**fdsm makes 0.34 of the twin's steps, far from 0.7.** The last column does not show a threefold gain, since a machine was starved in that run and not in the others. The counts do hold:
+a machine sends 0.8 of the twin's packets where it sent over three times as many, and takes 1.8 times the twin's processor time where it took 5.
+
+The bottleneck has moved. From the twentieth subcycle on, one takes 2.0 to 2.3 ms, beside the twin's 1.8. **The machines now wait for two things that involve all ranks:**
+
+| of the 530 ms that a step takes beyond the twin's | ms | what would remove it |
+| --- | --- | --- |
+| Rank 0 takes the forcing's pages back from 400 readers, before the barrier | 110 | Imports end at a beat with no message. These pages are not imported by 111 of the ranks, and the last line of the run says so |
+| The forcing reaches the last rank, and the first subcycles wait for it | 280 | One import that goes down a tree of machines, as the twin's broadcast does. Rank 0's machine now serves too many itself |
+| The sums' pages pass through the machines of a row, and a barrier at the nodes follows | 90 | About 12 trips for six machines would be the least with this program |
+| A checkpoint in memory, once in these ten steps | 450 in that step, and up to 830 in the next | Not traced. The next step's first stores are slow on a few machines |
+
+**A starved machine is still the hard case.** In the next run, with no checkpoints, one machine lost three of its four cores. The first step took 17 s, and the second had not ended 29 s later, when the run's time was up.
+That stop left the machines out of step, so the runs that were to follow gave nothing: the twin again, no trunks, a node a machine, and a lost machine.
