@@ -304,5 +304,34 @@ TEST_F(Exchanges, ARacingLoadNeverSeesAStripThatHasBeenOverwritten) {
   EXPECT_GE(progress[0].round, rounds);
 }
 
+// The node gives up a page of flags as the wait ends, and the same copy has just answered a fault. The next
+// store's invalidation comes with it.
+TEST(Exchange, ALoadThatComesWithAnotherRanksFlagIsAnswered) {
+  Story story{7};
+  const std::vector<NodeId> nodes = story.bystanders();
+  const std::vector<Process*> ranks = story.start_job({nodes[0], nodes[1], nodes[1]});
+  ASSERT_TRUE(story.all_call(ranks, restore()));
+  story.steady();
+  const auto wait_for = [&](std::uint64_t value) {
+    return story.begin(ranks[1]->call(call::Wait{Story::word.page, 0, value}));
+  };
+  for (std::uint64_t value = 1; value <= 2; ++value) {
+    ASSERT_TRUE(story.store(*ranks[0], value));
+    ASSERT_EQ(story.outcome(wait_for(value)), Outcome::ok);
+  }
+  ASSERT_TRUE(story.store(*ranks[0], 3));
+  story.wait(5ms);
+  story.lose([&](NodeId from, NodeId to, const Batch&) { return from == nodes[0] && to == nodes[1]; });
+  const Pending<Answer> wait = wait_for(3);
+  const Pending<Mapped> load = story.begin(ranks[2]->touch(Story::word.page, Access::read));
+  story.wait(5ms);
+  const Pending<Mapped> next_store = story.begin(ranks[0]->touch(Story::word.page, Access::write));
+  story.wait(5ms);
+  story.lose_nothing();
+  EXPECT_TRUE(story.finish(load));
+  EXPECT_TRUE(story.finish(next_store));
+  EXPECT_EQ(story.outcome(wait), Outcome::ok);
+}
+
 }  // namespace
 }  // namespace fdsm::sim
