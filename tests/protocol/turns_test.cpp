@@ -186,5 +186,75 @@ TEST(Turns, NobodyIsStrandedBehindADoorOrALeaderThatDies) {
   }
 }
 
+/// Machines of two nodes. Each node has a process, and writes in the shard.
+class StagedLine : public testing::Test {
+ protected:
+  void SetUp() override {
+    story.steady();
+    for (std::uint32_t node = 0; node < 12; ++node) {
+      processes.push_back(&story.map(static_cast<NodeId>(node)));
+      ASSERT_TRUE(story.finish(store(node, PageId{4 + node})));
+    }
+    steward = raw(story.view().steward.node);
+  }
+
+  /// The first node of a machine that is not the steward's.
+  [[nodiscard]] std::uint32_t first_of(std::uint32_t machine) const {
+    return (steward / 2 + machine) % 6 * 2;
+  }
+
+  Pending<Mapped> store(std::uint32_t node, PageId page = Story::word.page) {
+    const auto touched = story.begin(processes[node]->touch(page, Access::write));
+    story.wait(15ms);
+    return touched;
+  }
+
+  void hold_requests(std::uint32_t from, const std::set<std::uint32_t>& to) {
+    story.lose([=, this](NodeId sender, NodeId receiver, const Batch& batch) {
+      const bool holds = raw(sender) == from && to.contains(raw(receiver)) && carries<msg::Request>(batch);
+      return held |= holds, holds;
+    });
+  }
+
+  void expect_all_served(const std::vector<Pending<Mapped>>& stores) {
+    ASSERT_TRUE(held);
+    story.lose_nothing();
+    for (const auto& one : stores) EXPECT_TRUE(story.finish(one)) << &one - stores.data();
+  }
+
+  Story story{hosts_of({2, 2, 2, 2, 2, 2}), 1, 1};
+  std::vector<Process*> processes;
+  std::uint32_t steward = 0;
+  bool held = false;
+};
+
+// The line lasts, since two in it are still on their way. The leader never hears of the page again.
+TEST_F(StagedLine, AFollowerDoesNotWaitAtALeaderThatHasHadItsTurn) {
+  const std::uint32_t leader = first_of(1);
+  const std::uint32_t owner = first_of(2);
+  ASSERT_TRUE(story.finish(store(owner)));
+  hold_requests(steward, {owner, leader});
+  const Pending<Mapped> leaders_turn = store(leader);
+  std::vector waiting{store(first_of(3)), store(first_of(4))};
+  hold_requests(steward, {leader});
+  ASSERT_TRUE(story.finish(leaders_turn));
+  // It asks so soon that it goes straight to the leader.
+  ASSERT_TRUE(story.finish(store(owner)));
+  waiting.push_back(store(leader + 1));
+  expect_all_served(waiting);
+}
+
+// Another writer asks while the steward's own request is at the node that has given it its last pages.
+TEST_F(StagedLine, AStewardThatGuessesWrongDoesNotWaitForOneThatWaitsForIt) {
+  const std::uint32_t usual = first_of(1);
+  for (const PageId page : {PageId{2}, PageId{0}, PageId{1}}) {
+    ASSERT_TRUE(story.finish(store(usual, page)));
+    ASSERT_TRUE(story.finish(store(steward, page)));
+  }
+  ASSERT_TRUE(story.finish(store(first_of(2))));
+  hold_requests(usual, {steward});
+  expect_all_served({store(steward), store(first_of(3))});
+}
+
 }  // namespace
 }  // namespace fdsm::sim::in_turn
