@@ -73,6 +73,7 @@ On 9 ranks, the third step's load faults went from 522 to 1 once a start-up barr
 
 - The third step is steady in under half of the draws. Their strips lie side by side and are a few pages long, so streams run over at both ends.
 - On real processes under load, drawn graphs took 1.2 to 3 trips a round, and some edges rested after ranks had been held up. No idle machine was tried.
+- Two faults in a row vouch for the next five pages of a strip on trial, so an import can include pages that nobody reads. In 10 draws of 200 it covered the page after the last strip.
 - Replay's scripts are not merged with the learner, and the code has grown. Switching off `claims`, `updates` or `partings` moved four patterns by up to half, either way, in single runs on a crowded machine. That shows nothing, so none was deleted.
 - Threads that wait at the same time still call the node, which ends the import of their page.
 - A wait that outlasts the rank's patience ends its import, which then begins again.

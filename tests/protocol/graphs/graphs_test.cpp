@@ -29,12 +29,14 @@ std::string work_of_nodes(DrawnJob& job, bool checkpoint = false) {
   return text;
 }
 
-void for_each_graph(std::uint64_t count, const std::function<void(const Graph&, DrawnJob&)>& test) {
+void for_each_graph(std::uint64_t count, const std::function<void(const Graph&, DrawnJob&)>& test,
+                    std::uint64_t unused_pages = 0) {
   const std::string range =
       std::getenv("FDSM_GRAPHS") != nullptr ? std::getenv("FDSM_GRAPHS") : "1.." + std::to_string(count);
   for (std::uint64_t seed = std::stoull(range); seed <= std::stoull(range.substr(range.rfind('.') + 1));
        ++seed) {
-    const Graph graph{seed};
+    Graph graph{seed};
+    graph.pages += unused_pages;
     SCOPED_TRACE(fmt::format("FDSM_GRAPHS={}: {}", seed, graph.describe()));
     DrawnJob job{graph, seed};
     job.start();
@@ -98,9 +100,26 @@ TEST(Graphs, PlansComeBackAfterARestart) {
   });
 }
 
-// The last rank loads a page as the first stores to it, which no plan can serve.
+// Draws are tried until one has an import that covers the page after the last strip.
+TEST(Graphs, AnImportEndsWhereItsStripDoes) {
+  bool exact = true;
+  for (std::uint64_t seed = 1; exact && seed < 4000; ++seed) {
+    const Graph graph{seed};
+    DrawnJob job{graph, seed};
+    job.start();
+    learn(job);
+    const std::uint64_t before = job.counters().imports;
+    job.race_on(PageId{graph.pages});
+    for (int step = 0; step < 3; ++step) ASSERT_TRUE(job.run_step());
+    exact = job.counters().imports == before;
+  }
+  KNOWN_ISSUE("import-runs-past-its-strip", exact);
+}
+
+// The last rank loads a page as the first stores to it, which no plan can serve. No import runs on that far.
 TEST(Graphs, AnEdgeThatStaysOffThePlanIsNamedAndTakesNoOtherWithIt) {
-  for_each_graph(40, [](const Graph& graph, DrawnJob& job) {
+  constexpr std::uint64_t gap = 64;
+  const auto race = [](const Graph& graph, DrawnJob& job) {
     const auto imported_in_a_step = [&] {
       const std::uint64_t before = job.pages_imported();
       EXPECT_TRUE(job.run_step());
@@ -117,7 +136,8 @@ TEST(Graphs, AnEdgeThatStaysOffThePlanIsNamedAndTakesNoOtherWithIt) {
              edge.reason == Fallback::overwritten;
     };
     EXPECT_EQ(std::ranges::count_if(job.slow_edges(), is_named), 1);
-  });
+  };
+  for_each_graph(40, race, gap);
 }
 
 }  // namespace
