@@ -40,6 +40,8 @@ So the job record names the last concluded restore and what it took up, and allo
 | --- | --- |
 | A restore that the program calls | Not the newest. A program that goes back because its numbers have blown up would get them again |
 | `fdsm_checkpoint_due` | None in memory. Such a program may call `fdsm_checkpoint` whenever one is due, or wait for it and then say that it is saved |
+| `fdsm_before_checkpoint` | None in memory. At first its functions ran for both kinds. But one may write restart files of its own in two slots by turns, which was enough while a restore went back one checkpoint at most. A function that only flushes can go to `fdsm_keep_stream` |
+| A variable that the synced checkpoint lacks | Its first checkpoint is synced. At first a memory checkpoint made the process drop the variable's first value, so a program that went back got step 0 with the value of its last step. Keeping that value longer would not do, since a later attempt never had it. The first variable hid this, because making its room calls for a synced one |
 | `--max-lost` | Each memory checkpoint carries the work since its base. Otherwise a job that fails every minute would never take a synced one |
 | `--max-restarts` | One counts as progress only after a restore has shown that they serve. Otherwise a job whose memory checkpoints are always lost would restart for ever |
 | Kept files | They are synced for either kind, so no checkpoint names a tail that can die with a host. A prefix keeps copies by the numbers of synced checkpoints, so it rules memory out |

@@ -54,7 +54,8 @@ void Checkpoints::begin(const Membership& membership) {
   noting_.abort();
   in_memory_.stop();
   coherence_.frames().changes().begin(membership.nodes);
-  next_must_be_synced_ = overlays_ = false;
+  next_need_ = Need::any;
+  overlays_ = false;
   told_obstacle_ = nullptr;
   next_veto_ = Veto::none;
   next_copies_ = Copies::none;
@@ -84,9 +85,9 @@ void Checkpoints::start(const Purpose& purpose) {
   purpose_ = purpose;
   veto_ = std::exchange(next_veto_, Veto::none);
   copies_ = std::exchange(next_copies_, Copies::none);
-  const bool must_be_synced = std::exchange(next_must_be_synced_, false);
+  const Need need = std::exchange(next_need_, Need::any);
   if (goes_on) return call_.advance();
-  must_be_synced_ = must_be_synced;
+  need_ = need;
   call_.answer = {};
   pacer_.note_call();
   call_.enter(Phase::called);
@@ -143,14 +144,14 @@ Task Checkpoints::take() {
   }
   const Saving saving = way_of_saving();
 
-  const bool synced = must_be_synced_ || saving != Saving::overlapped || pacer_.wants_synced();
+  const bool synced = need_ == Need::synced || saving != Saving::overlapped || pacer_.wants_synced();
   bool uncopied = false;
   if (!synced) co_await await_consignment(uncopied);
 
   // A rank that has yet to come may need a store or a section of this node's first.
   co_await meet((veto_ != Veto::none ? is_vetoed : 0) | (veto_ == Veto::lock ? holds_a_lock : 0) |
                 (copies_ != Copies::none ? has_copies : 0) | (synced ? is_to_be_synced : 0) |
-                (uncopied ? memory_will_not_do : 0));
+                (uncopied || need_ == Need::instead ? memory_will_not_do : 0));
   if (!planted("veto-goes-unheard") && call_.going() && objected(is_vetoed)) {
     call_.answer =
         refusal(objected(holds_a_lock) ? "no checkpoint was taken: a rank holds a lock" : unprepared);
@@ -171,8 +172,6 @@ Task Checkpoints::take() {
   bool in_memory = false;
   if (tries_memory) co_await take_in_memory(in_memory);
   if (call_.answer.outcome == rank_is_late) co_await await_the_late();
-  // That tells the ranks that a restore may still go back past this one.
-  if (in_memory && call_.going()) call_.answer.report = Combined{};
   if (in_memory || !call_.going()) co_return;
   if (meant_for_memory) ++context_.counters.memory_refusals;
   pacer_.note_synced(meant_for_memory);

@@ -34,7 +34,8 @@ class Checkpoints {
   using Copies = call::Checkpoint::Copies;
   void note_call(const call::Checkpoint& made) {
     next_copies_ = std::max(next_copies_, made.copies);
-    next_must_be_synced_ = next_must_be_synced_ || !made.may_be_in_memory;
+    const bool is_step = made.occasion == call::Checkpoint::Occasion::step;
+    if (!made.may_be_in_memory) next_need_ = std::max(next_need_, is_step ? Need::instead : Need::synced);
   }
   /// A process that has called the checkpoint may begin a section all the same.
   void note_own_section() { must_prepare_again_ = true; }
@@ -146,8 +147,10 @@ class Checkpoints {
   std::optional<std::string> cause_of_veto_;
   Copies copies_ = Copies::none;
   Copies next_copies_ = Copies::none;
-  bool must_be_synced_ = false;
-  bool next_must_be_synced_ = false;
+  /// A synced checkpoint that a step takes `instead` of one in memory makes the pacer try those less often.
+  enum class Need : std::uint8_t { any, instead, synced };
+  Need need_ = Need::any;
+  Need next_need_ = Need::any;
   bool has_copied_ = false;
   bool must_prepare_again_ = false;           ///< A section may have come since.
   int checks_ = 0;                            ///< That a rank was late for.

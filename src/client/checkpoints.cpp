@@ -107,8 +107,6 @@ int see_out(Attachment& self, OpenCall& call, Answer answer) {
     made.copies = copies_of(call);
     answer = answer_node(self, made);
   }
-  if (answer.outcome == Outcome::ok && !std::holds_alternative<Combined>(answer.report))
-    self.private_state.note_synced_checkpoint();
   return answer.outcome == Outcome::invalid && call.failure ? fail(Outcome::invalid, call.failure->cause)
                                                             : raw(answer.outcome);
 }
@@ -121,6 +119,7 @@ int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {
     call.has_private_state |= call.undo_files && call.undo_files->has_others();
     if (prepared != FDSM_OK && occasion == Occasion::call) return prepared;
     note_result(call, prepared);
+    call.may_be_in_memory = Steps::may_be_in_memory() && self.private_state.may_be_in_memory();
   }
   if (const auto before = std::exchange(call.digest_at_timeout, {});
       before && self.private_state.digest().value_or(*before) != before) {
@@ -135,7 +134,7 @@ int checkpoint_as_rank(Attachment& self, OpenCall& call, Occasion occasion) {
                                 .occasion = occasion,
                                 .copies = copies_of(call),
                                 .has_functions = has_unrepeatable_functions(),
-                                .may_be_in_memory = occasion == Occasion::step && Steps::may_be_in_memory()};
+                                .may_be_in_memory = occasion == Occasion::step && call.may_be_in_memory};
     return see_out(self, call, call.all_have_come ? answer_node(self, made) : ask_node(self, made));
   });
   const bool stays_open = code == FDSM_UNKNOWN || (code == FDSM_UNAVAILABLE && call.begun);
@@ -173,6 +172,7 @@ int checkpoint(fdsm_t* dsm, Purpose::Kind kind, std::uint64_t step, Occasion occ
     });
     if (code != FDSM_OK) return code;
     self.steps.note_checkpoint(began);
+    self.private_state.note_checkpoint();
     return rehearsal::note_checkpoint(self, step);
   });
 }

@@ -20,6 +20,7 @@ struct OpenCall {
 
   // Of a checkpoint or a restore.
   bool has_private_state = false;
+  bool may_be_in_memory = false;
   PrivateState::Taken taken = PrivateState::Taken::nothing;
   std::shared_ptr<UndoCheckpoint> undo_files;
   bool all_have_come = false;

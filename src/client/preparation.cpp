@@ -69,9 +69,12 @@ int run_and_flush(bool repeats, std::size_t processes, bool joins_anyway) {
 bool has_functions() { return !all_of(&Preparations::callbacks).empty(); }
 bool is_preparing() { return prepares; }
 
+bool has_programs_functions() {
+  return !std::ranges::all_of(all_of(&Preparations::callbacks), is_repeatable);
+}
+
 bool has_unrepeatable_functions() {
-  return !std::ranges::all_of(all_of(&Preparations::callbacks), is_repeatable) ||
-         !std::ranges::all_of(all_of(&Preparations::flushes), is_repeatable);
+  return has_programs_functions() || !std::ranges::all_of(all_of(&Preparations::flushes), is_repeatable);
 }
 
 int prepare_checkpoint(std::size_t processes, bool joins_anyway) {

@@ -31,7 +31,9 @@ struct Preparations {
 /// The same before a restore, or what is still in a buffer would outlast the cut. Until the program has begun
 /// its steps, the functions of fdsm_before_checkpoint are left out, since what they use may not exist yet.
 [[nodiscard]] int prepare_cut(bool has_stepped);
-/// Whether fdsm_before_checkpoint has given any handle one.
+/// Whether fdsm_before_checkpoint has given any handle one that is not just a binding's.
+[[nodiscard]] bool has_programs_functions();
+/// The same for any.
 [[nodiscard]] bool has_functions();
 /// Whether it or fdsm_keep_stream has given any one that flush_again() leaves out.
 [[nodiscard]] bool has_unrepeatable_functions();

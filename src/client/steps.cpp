@@ -72,6 +72,8 @@ int Steps::decide(Attachment& self, std::uint64_t step, Asker asker, bool& due) 
 }
 
 int Steps::ask_node(Attachment& self, std::uint64_t step) {
+  // They may save state of their own, and keep only that of the last checkpoints.
+  if (has_programs_functions()) rule_out_memory();
   do {
     if (stage_ == Stage::meeting) {
       const Answer met = self.link->call(call::Barrier{{.kind = Purpose::Kind::step, .argument = step}});

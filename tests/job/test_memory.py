@@ -33,7 +33,7 @@ while step < 60:
     block.step(step)
 assert own[0] == 60
 """
-# No synced checkpoint has the variable or the file. The first attempt is killed after so many steps, if any.
+# Step 0 lacks the variable and the file. The first attempt is killed after so many steps, if any.
 GOES_BACK = """
 import fdsm, numpy, os, sys
 block = fdsm.attach()
@@ -86,6 +86,14 @@ class Memory(UserTest):
     def test_a_program_that_asks_which_steps_are_due_gets_none_at_the_others(self):
         self.assertEqual(self.restarts(each_step="block.checkpoint_due(step)"), [0])
 
+    def test_a_function_that_saves_its_own_state_needs_only_that_of_its_last_two_checkpoints(self):
+        setup = "block.rank or block.before_checkpoint(lambda: print(step, file=open('saved', 'a')))"
+        goes_back = "step < 60 or block.rank or print('last', *open('saved').read().split()[-2:], flush=True)"
+        goes_back += "\nif step == 60: print('back', block.restore(), flush=True); exit()"
+        self.restarts("--memory-checkpoints", "every-step", setup=setup, blows="[]", each_step=goes_back)
+        last_two = re.search(r"last (\d+) (\d+)", self.output).groups()
+        self.assertIn(re.search(r"back (\d+)", self.output)[1], last_two)
+
     def test_a_job_that_keeps_a_prefix_gets_synced_ones(self):
         self.restarts("--memory-checkpoints", "every-step", setup="block.keep_files(f'log-{block.rank}')")
         self.assertNotIn("in memory", self.output)
@@ -97,15 +105,19 @@ class Memory(UserTest):
         self.assertIn("which was in memory", self.output)
         self.assertEqual((self.folder / "log").read_text().split(), [str(step) for step in range(1, 61)])
 
-    def test_a_restore_that_goes_back_past_them_gives_a_variable_its_first_value(self):
+    def test_a_restore_that_goes_back_past_them_gives_a_variable_as_it_was_at_that_step(self):
         for when, killed_at in itertools.product(("early", "late"), (0, 4)):
             with self.subTest(when=when, killed_at=killed_at):
                 folder = self.folder / f"{when}-{killed_at}"
                 folder.mkdir()
                 command = FDSM, "run", "-n", 3, "--size", "4M", "--memory-checkpoints", "every-step"
                 output = run(*command, "--", sys.executable, "-c", GOES_BACK, when, killed_at, cwd=folder)
-                first = "[34]" if killed_at else "0"
-                self.assertEqual(len(re.findall(f"from {first} back to 0: 100, 0 lines", output)), 3, output)
+                ends = re.findall(r"from (\d+) back to (\d+): (\d+), (\d+) lines", output)
+                self.assertEqual(ends, ends[:1] * 3, output)
+                first, step, count, lines = map(int, ends[0])
+                self.assertIn(first, (3, 4) if killed_at else (0,), output)
+                self.assertLessEqual(step, 1, output)
+                self.assertEqual((count, lines), (100 + step, step), output)
 
     def test_restarts_that_get_further_are_not_counted_against_the_job(self):
         options = "--memory-checkpoints", "every-step", "--max-restarts", 2

@@ -266,9 +266,14 @@ int PrivateState::check_copies(Attachment& caller, Taken taken) {
   return intact ? FDSM_OK : arrays::report(intact.error());
 }
 
-void PrivateState::note_synced_checkpoint() {
+bool PrivateState::may_be_in_memory() {
   const std::lock_guard lock{mutex_};
-  variables_.note_synced_checkpoint();
+  return !variables_.has_first_values();
+}
+
+void PrivateState::note_checkpoint() {
+  const std::lock_guard lock{mutex_};
+  variables_.note_checkpoint();
 }
 
 int PrivateState::before_restore(Attachment& self) {

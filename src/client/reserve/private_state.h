@@ -42,8 +42,10 @@ class PrivateState {
   [[nodiscard]] int take(Attachment& self, std::uint64_t step, Taken& taken);
   /// Whether a restore would find all that intact. It may be called while stores are held back.
   [[nodiscard]] static int check_copies(Attachment& caller, Taken taken);
-  /// After any checkpoint that has succeeded, and is not only in memory.
-  void note_synced_checkpoint();
+  /// A restore may pass over checkpoints in memory, so a variable's first one must be synced.
+  [[nodiscard]] bool may_be_in_memory();
+  /// After any checkpoint that has succeeded.
+  void note_checkpoint();
   /// A rank must not flush old lines into a file that another has just cut.
   [[nodiscard]] int before_restore(Attachment& self);
   [[nodiscard]] int put_all_back(Attachment& self, std::uint64_t step);

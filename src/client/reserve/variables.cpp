@@ -113,7 +113,6 @@ void Variables::note_job(const job::JobRecord& job) {
   const std::uint64_t run = job.active() ? job.run_id : process_name();
   run_ = static_cast<std::uint32_t>(shortened(run));
   restore_ = (job.restore + (run >> 32)) & restore_mask;
-  from_memory_ = job.active() && job.memory.taken_up;
 }
 
 void Variables::stamp(RankStore::Entry& entry) const {
@@ -305,10 +304,9 @@ Checked<void> Variables::put_all_back(RankStore& store, const job::JobRecord& jo
   note_job(job);
   ARRAYS_TRY(check_none_freed());
   ARRAYS_TRY(store.reserve().check_rank_count());
-  const auto is_saved = [&](const std::string& name) { return store.value_of(name) != nullptr; };
-  if (!from_memory_) std::erase_if(first_values_, [&](const auto& first) { return is_saved(first.first); });
+  std::erase_if(first_values_, [&](const auto& first) { return store.value_of(first.first) != nullptr; });
   for (const auto& [name, first] : first_values_) {
-    if (const std::size_t bytes = variables_.at(name).memory.size(); !is_saved(name) && bytes != first.size())
+    if (const std::size_t bytes = variables_.at(name).memory.size(); bytes != first.size())
       return refuse_size(name, bytes, first.size());
   }
   for (auto& [name, variable] : variables_) {
@@ -316,9 +314,8 @@ Checked<void> Variables::put_all_back(RankStore& store, const job::JobRecord& jo
   }
   ARRAYS_TRY(put_back(store, restored_step_, variables_));
   for (const auto& [name, variable] : variables_) stamp(store.entry(name));
-  for (const auto& [name, first] : first_values_) {
-    if (!is_saved(name)) std::ranges::copy(first, variables_.at(name).memory.begin());
-  }
+  for (const auto& [name, first] : first_values_)
+    std::ranges::copy(first, variables_.at(name).memory.begin());
   return {};
 }
 
@@ -333,9 +330,8 @@ Checked<void> Variables::put_back(RankStore& store, std::uint64_t step, const Na
   ARRAYS_TRY(make_room(store, variables));
   for (const auto& [name, variable] : variables) {
     const RankStore::Entry* saved = store.value_of(name);
-    if (saved == nullptr || from_memory_)
-      first_values_.try_emplace(name, variable.memory.begin(), variable.memory.end());
     if (saved != nullptr) ARRAYS_TRY(store.get(*saved, variable.memory.data()));
+    if (saved == nullptr) first_values_.try_emplace(name, variable.memory.begin(), variable.memory.end());
   }
   return {};
 }

@@ -65,7 +65,9 @@ class Variables {
   void inherit(const Variables& parents);
 
   [[nodiscard]] arrays::Checked<void> take(RankStore& store, std::uint64_t step);
-  void note_synced_checkpoint() { first_values_.clear(); }
+  /// Whether the last checkpoint lacks one, whose value then is only in this process.
+  [[nodiscard]] bool has_first_values() const { return !first_values_.empty(); }
+  void note_checkpoint() { first_values_.clear(); }
   void note_restore(std::uint64_t step);
   [[nodiscard]] arrays::Checked<void> put_all_back(RankStore& store, const job::JobRecord& job);
 
@@ -112,8 +114,7 @@ class Variables {
       unclaimed_;  ///< Another run's values, of which one may be that of a name in `missing_`.
   std::set<std::string> missing_;
   std::optional<Doubt> doubt_;  ///< Why a protection has put nothing back. Only a restore mends that.
-  bool from_memory_ = false;    ///< The restored checkpoint is, so a later restore may go back past it.
-  /// Of variables that no synced checkpoint is known to have, in case a restore comes before one.
+  /// Of variables that no checkpoint has yet, in case a restore comes before one.
   std::map<std::string, std::vector<std::byte>> first_values_;
 };
 
