@@ -174,7 +174,7 @@ Pusher::Granted Pusher::grant(Peer reader, const msg::Import& import) {
     for_each_owned({reader, {{group.first, import.subject.generation}, group.pages}}, [&](Page& page) {
       const bool awaited = frames_.may_be_held(page) && context_.ports.memory.awaited(page.id) != Awaited::no;
       if (awaited) context_.wake_at(context_.now + look_at_woken_thread);
-      busy |= awaited || (contested(page) && !only_awaits_own_turn(page));
+      busy |= awaited || (contested(page) && !only_awaits_own_turn(page) && !planted("imported-amid-round"));
       // A rank can send only what it can load.
       if (!page.resident()) busy = page.demand().read = true, table_.wake(page);
       if (exports_.may_join(page, reader)) pages.push_back(&page);

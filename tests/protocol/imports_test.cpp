@@ -149,6 +149,43 @@ TEST_F(DirectStrips, ANodeThatAsksToImportAPageOfWhichItHasACopyStillHearsOfTheN
   EXPECT_EQ(story.load(reader()), 22);
 }
 
+// A third node's answer is held up, and the reader's request for a copy becomes an Import.
+TEST_F(DirectStrips, AnImportThatIsAskedForAmidInvalidationsWaitsForThem) {
+  store_and_send(20);
+  ASSERT_TRUE(story.store(writer(), 21));
+  const NodeId slow = story.bystanders()[2];
+  ASSERT_EQ(story.load(story.map(slow)), 21);
+  story.wait(50ms);
+  const NodeId node = reader().machine().id();
+  bool holds = true;
+  bool asked = false;
+  bool answered = false;
+  story.fabric().tap = [&](NodeId, NodeId, const Batch& batch) {
+    answered = answered || carries<msg::Exported>(batch);
+    for (Message& message : const_cast<Batch&>(batch).numbered) {  // NOLINT(*-const-cast)
+      const auto* const request = std::get_if<msg::Request>(&message);
+      if (request == nullptr || batch.from.node != node || std::exchange(asked, true)) continue;
+      message = msg::Import{request->subject,          1, request->from.number, request->serial, 1, {},
+                            reader().roster()->address};
+    }
+    return !holds || batch.from.node != slow;
+  };
+  const Pending<Mapped> store = story.begin(writer().touch(Story::word.page, Access::write));
+  story.wait(5ms);
+  const Pending<Mapped> load = story.begin(reader().touch(Story::word.page, Access::read));
+  story.wait(20ms);
+  EXPECT_TRUE(asked);
+  EXPECT_FALSE(store->has_value());
+  EXPECT_FALSE(answered);
+  holds = false;
+  EXPECT_TRUE(story.finish(store));
+  EXPECT_TRUE(story.finish(load));
+  EXPECT_TRUE(answered);
+  story.lose_nothing();
+  ASSERT_TRUE(story.store(writer(), 22));
+  EXPECT_EQ(story.load(reader()), 22);
+}
+
 // A request for an import that has long ended comes now, in the place of another message.
 TEST_F(DirectStrips, AnOvertakenRequestDoesNotHideALaterImportFromInvalidations) {
   store_and_send(20);
