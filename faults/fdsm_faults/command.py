@@ -17,7 +17,7 @@ from fdsm_rig.system import Skipped, Violation, adopt_orphans, isolate
 from .cluster import Cluster, Setup
 from .history import NEVER, BadHistory, read_histories
 from .job import Job
-from .scenarios import load, ocean, soak, staged, step_soak, timed
+from .scenarios import load, ocean, pulses, soak, staged, step_soak, timed
 from .trial import Trial
 from .verdict import judge
 
@@ -35,6 +35,7 @@ SCENARIOS: dict[str, Scenario] = {
         ),
         *(timed.bounded_wait, timed.thaw, timed.wrong_mtu, timed.bridge),
         *(staged.pairs, staged.former_owner, staged.paused_locks, staged.three_keepers, staged.most_gone),
+        *(pulses.quiet_owner, pulses.quiet_split, pulses.quiet_waits),
         *(ocean.ocean, soak.soak, soak.ocean_soak, step_soak.ocean_step_soak),
     )
 }
