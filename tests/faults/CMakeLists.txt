@@ -13,6 +13,7 @@ fdsm_fault_test(storm.rings storm --seconds 15 --lease 0.6 --seed 3 --one-addres
 fdsm_fault_test(pairs pairs --lease 0.6)
 fdsm_fault_test(fencing former-owner paused-locks --lease 0.8)
 fdsm_fault_test(quorum three-keepers most-gone --lease 0.8)
+fdsm_fault_test(pulses quiet-owner quiet-split --nodes 11)
 fdsm_fault_test(keepers host-changes full-disk --lease 0.8)
 fdsm_fault_test(losses power-cut attrition --lease 0.8)
 fdsm_fault_test(ocean ocean --faults 6 --lease 0.8 --nodes 6)

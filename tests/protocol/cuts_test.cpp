@@ -269,7 +269,8 @@ TEST(Cuts, SearchesOfALargeSplitDoNotFloodItsOnlyBridge) {
 TEST(Cuts, ASlowBridgeIsNotFloodedEither) {
   const Crossing crossing = split_with_one_bridge(3'000);
   EXPECT_LE(crossing.longest_queue / 1ms, Story::lease / 2 / 1ms);
-  KNOWN_ISSUE("slow-bridge-is-flooded", crossing.lapses == 0 && crossing.writers_fenced == 0);
+  EXPECT_EQ(crossing.writers_fenced, 0);
+  KNOWN_ISSUE("slow-bridge-is-flooded", crossing.lapses == 0);
 }
 
 TEST(Cuts, OneThatSlowsDownOnceItIsFoundEndsNoWriter) {
@@ -439,10 +440,10 @@ TEST(Cuts, SoIsOneToAPeerThatHasLongBeenIdle) {
   EXPECT_EQ(story.read(hosts[1], 350ms), 2U);
 }
 
-TEST(Cuts, FirstRelayBetweenTwoMachinesIsOnAThird) {
+void expect_first_relay_on_a_third_machine(bool pulse) {
   constexpr std::size_t nodes_a_machine = 10;
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    Story story{5 * nodes_a_machine, seed, 50, nodes_a_machine};
+    Story story{5 * nodes_a_machine, seed, 50, nodes_a_machine, Settings{}.resident_limit, {.pulse = pulse}};
     ASSERT_TRUE(story.store(story.map(NodeId{11}), 1));
     for (std::uint16_t one = 10; one < 20; ++one) {
       for (std::uint16_t other = 20; other < 30; ++other) story.fabric().cut(NodeId{one}, NodeId{other});
@@ -452,7 +453,8 @@ TEST(Cuts, FirstRelayBetweenTwoMachinesIsOnAThird) {
       const auto at_the_cut = [](NodeId node) { return raw(node) >= 10 && raw(node) < 30; };
       const bool crosses = at_the_cut(batch.from.node) && at_the_cut(batch.to.node) &&
                            raw(batch.from.node) / nodes_a_machine != raw(batch.to.node) / nodes_a_machine;
-      futile += crosses && batch.way != Way::direct && at_the_cut(batch.via) ? 1 : 0;
+      // A pulse's parent on another machine may have a relay at the cut, which is then on a third.
+      futile += (crosses || !pulse) && batch.way != Way::direct && at_the_cut(batch.via) ? 1 : 0;
       return true;
     };
     EXPECT_EQ(story.read(NodeId{22}), 1U) << "seed " << seed;
@@ -460,6 +462,10 @@ TEST(Cuts, FirstRelayBetweenTwoMachinesIsOnAThird) {
     EXPECT_GT(story.cluster().total(&Counters::batches_relayed), 0U) << "seed " << seed;
     EXPECT_EQ(futile, 0U) << "seed " << seed;
   }
+}
+
+TEST(Cuts, FirstRelayBetweenTwoMachinesIsOnAThird) {
+  for (const bool pulse : {false, true}) expect_first_relay_on_a_third_machine(pulse);
 }
 
 TEST(Cuts, StragglerFromBeforeACutDoesNotPutOffTheReset) {

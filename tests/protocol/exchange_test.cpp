@@ -178,11 +178,7 @@ TEST_F(Exchanges, NeighbourWaitsNeedOnePacketForEachNeighbour) {
 }
 
 TEST_F(Exchanges, AStripThatIsRewrittenWithTheSameBytesTakesNoFault) {
-  // A request that crosses an invalidation would put off the one trial of whether the strip is rewritten.
-  story.steady();
   start({.same_bytes = true});
-  run_to(learning);
-  story.cluster().world().random.steady = false;
   expect_steady_from(learning);
 }
 

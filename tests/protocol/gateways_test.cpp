@@ -7,7 +7,8 @@ namespace {
 /// 40 machines of three nodes, which have read all over. The writer and the reader share no row or column.
 class Gateway : public testing::Test {
  protected:
-  Gateway() {
+  /// Without pulses, heartbeats stand in for the traffic of a node that has many peers.
+  explicit Gateway(bool pulse = false) : story{120, 1, 512, 3, Settings{}.resident_limit, {.pulse = pulse}} {
     const Layout& layout = story.cluster().layout();
     for (const NodeId node : {writer, reader}) {
       Process& process = story.attach(node);
@@ -45,8 +46,7 @@ class Gateway : public testing::Test {
       {writer, NodeId{1}}, {NodeId{1}, NodeId{40}}, {NodeId{40}, reader}};
   std::set<std::pair<NodeId, NodeId>> hops;
   std::uint64_t value = 0;
-  /// Heartbeats stand in for the traffic of a node that has many peers.
-  Story story{120, 1, 512, 3, Settings{}.resident_limit, {.pulse = false}};
+  Story story;
   Process& mapper = story.map(writer);
 };
 
@@ -82,6 +82,25 @@ TEST_F(Gateway, OnesThatLoseBatchesAreLeft) {
 TEST_F(Gateway, OneThatDiedInALullDelaysNobodyAfterIt) { expect_no_search_after_a_death(); }
 
 TEST_F(Gateway, NorDoesOneThatNobodyHasLatelyUsed) { expect_no_search_after_a_death(9 * Story::lease); }
+
+/// Its nodes use gateways only until their links have fallen quiet.
+class GatewayWithPulses : public Gateway {
+ protected:
+  GatewayWithPulses() : Gateway{true} {}
+};
+
+TEST_F(GatewayWithPulses, OneThatStopsIsGoneRound) {
+  ASSERT_TRUE(exchange() && exchange());
+  ASSERT_EQ(hops, way);
+  story.pause(NodeId{40});
+  EXPECT_TRUE(exchange() && exchange());
+}
+
+TEST_F(GatewayWithPulses, OneThatDiedInALullDelaysNobodyAfterIt) { expect_no_search_after_a_death(); }
+
+TEST_F(GatewayWithPulses, NorDoesOneThatNobodyHasLatelyUsed) {
+  expect_no_search_after_a_death(9 * Story::lease);
+}
 
 }  // namespace
 }  // namespace fdsm::sim

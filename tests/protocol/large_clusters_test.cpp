@@ -13,21 +13,36 @@ class LargeCluster : public testing::Test {
   static constexpr std::uint32_t shards = 60;
   static constexpr NodeId asker{hosts - 1};
 
+  explicit LargeCluster(bool pulse = true)
+      : story{Settings{.block_pages = std::uint64_t{16} * shards,
+                       .founders = hosts,
+                       .direct_peers = 14,
+                       .tuning = {.pulse = pulse}}} {}
+
+  void expect_rounds_to_end_with_a_burst() {
+    for (const Machine& machine : story.cluster().machines())
+      story.begin(story.attach(machine.id()).call(call::Spread{}));
+    story.wait(4 * Story::lease);
+    const std::uint64_t enclosed = story.cluster().total(&Counters::heartbeats_enclosed);
+    ASSERT_GT(enclosed, 0U);
+    story.wait(Story::lease);
+    EXPECT_EQ(story.cluster().total(&Counters::heartbeats_enclosed), enclosed);
+  }
+
   std::uint64_t sent_by_asker() { return story.host(asker).engine().counters().messages_sent; }
   View view(std::uint32_t shard) { return story.cluster().witness().view(ShardId{shard}); }
 
-  Story story{Settings{.block_pages = std::uint64_t{16} * shards, .founders = hosts, .direct_peers = 14}};
+  Story story;
 };
 
-TEST_F(LargeCluster, RoundsEndWithTheBurstThatBeganThem) {
-  for (const Machine& machine : story.cluster().machines())
-    story.begin(story.attach(machine.id()).call(call::Spread{}));
-  story.wait(4 * Story::lease);
-  const std::uint64_t enclosed = story.cluster().total(&Counters::heartbeats_enclosed);
-  ASSERT_GT(enclosed, 0U);
-  story.wait(Story::lease);
-  EXPECT_EQ(story.cluster().total(&Counters::heartbeats_enclosed), enclosed);
-}
+class LargeClusterWithoutPulses : public LargeCluster {
+ protected:
+  LargeClusterWithoutPulses() : LargeCluster{false} {}
+};
+
+TEST_F(LargeCluster, RoundsEndWithTheBurstThatBeganThem) { expect_rounds_to_end_with_a_burst(); }
+
+TEST_F(LargeClusterWithoutPulses, RoundsEndWithTheBurstThatBeganThem) { expect_rounds_to_end_with_a_burst(); }
 
 TEST_F(LargeCluster, ARestoreCostsItsNodeFarFewerMessagesThanThereAreShards) {
   const std::uint64_t before = sent_by_asker();

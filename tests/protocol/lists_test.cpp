@@ -29,6 +29,18 @@ class Lists : public testing::Test {
     ASSERT_TRUE(story.wait_until([&] { return counters().rests > 0; }, 17 * Story::lease));
     story.wait(4 * Story::lease);
   }
+  std::size_t peers_of_the_idle_reader() {
+    load_from_every_shard();
+    story.wait(24 * Story::lease);
+    std::set<NodeId> peers;
+    story.lose([&](NodeId from, NodeId to, const Batch&) {
+      if (from == reader) peers.insert(to);
+      return false;
+    });
+    story.wait(4 * Story::lease);
+    story.lose_nothing();
+    return peers.size();
+  }
   /// Another host writes, after the reset that this calls for.
   bool replace_the_writer() {
     story.host(writer).crash();
@@ -187,16 +199,11 @@ class RestsWithoutPulses : public Lists {
 };
 
 TEST_F(RestsWithoutPulses, AnIdleReaderTalksOnlyToItsFellowKeepers) {
-  load_from_every_shard();
-  story.wait(24 * Story::lease);
-  std::set<NodeId> peers;
-  story.lose([&](NodeId from, NodeId to, const Batch&) {
-    if (from == reader) peers.insert(to);
-    return false;
-  });
-  story.wait(4 * Story::lease);
-  story.lose_nothing();
-  EXPECT_EQ(peers.size(), 2 * (keeper_count - 1));
+  EXPECT_EQ(peers_of_the_idle_reader(), 2 * (keeper_count - 1));
+}
+
+TEST_F(Rests, WithPulsesItTalksToNoMoreHostsThanThat) {
+  EXPECT_LE(peers_of_the_idle_reader(), 2 * (keeper_count - 1));
 }
 
 TEST_F(Rests, ItKeepsItsCopiesAndWaitsTwiceAsLongTheNextTime) {

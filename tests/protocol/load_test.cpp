@@ -248,10 +248,10 @@ TEST(Overload, ALateHostIsOfferedFewerPacketsThanAPromptOneInEachRun) {
   KNOWN_ISSUE("late-host-offered-more", fewer);
 }
 
-TEST(Rounds, HeartbeatsOfEveryNodeToEveryOtherShareFewPackets) {
+void expect_few_packets_among_all_nodes(bool pulse) {
   constexpr std::uint64_t hosts = 100;
   constexpr std::uint64_t rounds = 20;
-  Story story{hosts, 1, hosts, 1, Settings{}.resident_limit, {.pulse = false}};
+  Story story{hosts, 1, hosts, 1, Settings{}.resident_limit, {.pulse = pulse}};
   const Layout& layout = story.cluster().layout();
   for (Machine& machine : story.cluster().machines()) {
     Process& process = story.attach(machine.id());
@@ -268,13 +268,17 @@ TEST(Rounds, HeartbeatsOfEveryNodeToEveryOtherShareFewPackets) {
   const std::uint64_t before = total(&Counters::batches_sent);
   story.wait(rounds * story.cluster().settings().lease / 5);
   EXPECT_LT(total(&Counters::batches_sent) - before, hosts * rounds * 25);
-  EXPECT_GT(total(&Counters::heartbeats_enclosed), hosts * rounds * 50);
+  EXPECT_TRUE(pulse || total(&Counters::heartbeats_enclosed) > hosts * rounds * 50);
 
   // It carried the heartbeats of its row to its column.
   story.destroy(NodeId{55});
   story.wait(5s);
   EXPECT_EQ(total(&Counters::lapses), 0);
 }
+
+TEST(Rounds, HeartbeatsOfEveryNodeToEveryOtherShareFewPackets) { expect_few_packets_among_all_nodes(false); }
+
+TEST(Rounds, PulsesTakeNoMorePackets) { expect_few_packets_among_all_nodes(true); }
 
 Task meet_often(Process& process, std::uint64_t& barriers) {
   for (;; ++barriers) co_await process.call(call::Barrier{});

@@ -19,14 +19,15 @@ Duration longest_write_beside(Story& story, Process& rival) {
   return longest;
 }
 
-/// After `hears_for`, nothing reaches the lossy host until it knows of its loss. A later renewal is the known
-/// issue below.
-void expect_one_failure_from_loss(Duration hears_for) {
+/// After `hears_for`, nothing reaches the lossy host until it knows of its loss. Gives the longest wait in
+/// each run, shortest first.
+std::vector<Duration> waits_beside_loss(Duration hears_for) {
+  std::vector<Duration> waits;
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     Story story{7, seed};
     const NodeId lossy = story.view().steward.node;
     Process& process = story.map(lossy);
-    ASSERT_TRUE(story.store(process, 1));
+    EXPECT_TRUE(story.store(process, 1));
     story.fabric().conditions.lossy_hosts[lossy] = 50 + seed % 4 * 10;
     const Time deaf_from = story.now() + hears_for;
     bool knows = false;
@@ -34,7 +35,7 @@ void expect_one_failure_from_loss(Duration hears_for) {
       knows = knows || (from == lossy && batch.stands_aside);
       return to == lossy && story.now() >= deaf_from && !knows;
     });
-    EXPECT_LE(longest_write_beside(story, process) / 1ms, Story::bound / 1ms) << seed;
+    waits.push_back(longest_write_beside(story, process));
     EXPECT_TRUE(knows) << seed;
 
     story.fabric().conditions.lossy_hosts.clear();
@@ -42,13 +43,24 @@ void expect_one_failure_from_loss(Duration hears_for) {
     EXPECT_EQ(story.read(lossy), 19U);
     EXPECT_TRUE(story.becomes_whole(lossy));
   }
+  std::ranges::sort(waits);
+  return waits;
 }
 
 TEST(PacketLoss, HostThatLosesMostOfItsPacketsCostsTheOthersOneFailure) {
-  expect_one_failure_from_loss(Story::lease / 5);
+  EXPECT_LE(waits_beside_loss(Story::lease / 5).back() / 1ms, Story::bound / 1ms);
 }
 
-TEST(PacketLoss, SoDoesOneThatIsNotRenewedBeforeItKnowsOfItsLoss) { expect_one_failure_from_loss(0ms); }
+TEST(PacketLoss, SoDoesOneThatIsNotRenewedBeforeItKnowsOfItsLoss) {
+  EXPECT_LE(waits_beside_loss(0ms).back() / 1ms, Story::bound / 1ms);
+}
+
+// The known issue below meets about one run in 160, and costs one more renewal.
+TEST(PacketLoss, SoDoesOneThatIsNeverDeafUnlessItIsRenewedLate) {
+  const std::vector<Duration> waits = waits_beside_loss(1h);
+  EXPECT_LE(waits[waits.size() - 3] / 1ms, Story::bound / 1ms);
+  EXPECT_LE(waits.back() / 1ms, (Story::bound + Story::lease / 2) / 1ms);
+}
 
 // Its lease may be renewed once more before it knows of its loss. Seeds are tried until one has that luck.
 TEST(PacketLoss, AlsoIfItHearsNothingAfterALateRenewal) {

@@ -86,15 +86,12 @@ TEST(Habits, ACheckpointBetweenTheBarrierAndTheLoadsLeavesTheCopiesInPlace) {
   std::array<Progress, ranks> progress;
   Duration longest{};
   Story story{8};
-  story.steady();  // With jitter, a first request can cross an invalidation: see `UnsteadyExchanges`.
   for (const NodeId keeper : story.keepers()) story.host(keeper).disk().latency = sync;
   const std::vector<Process*> job = story.start_job(story.bystanders());
   for (std::uint32_t rank = 0; rank < ranks; ++rank) {
     Process& process = *job[rank];
     process.start_thread(exchange_with_checkpoints(story, process, rank, progress[rank], longest));
   }
-  ASSERT_TRUE(story.wait_until([&] { return progress[0].round == rounds / 3; }, 10s));
-  story.cluster().world().random.steady = false;
   ASSERT_TRUE(story.wait_until([&] { return progress[0].round == rounds; }, 10s));
   EXPECT_LT(longest, sync);
   for (const Progress& rank : progress) EXPECT_EQ(rank.wrong_loads, 0);

@@ -199,6 +199,43 @@ TEST(PulseSeeds, NoLeaseOutlastsWhatItsKeeperWaitsFor) {
   }
 }
 
+/// Adds to the last trouble: parts with roots of their own, and pulses that overtake each other.
+void draw_disorder(Mesh& mesh, Random& random) {
+  const std::uint64_t side = random.percent(50) ? random.below(1 << Mesh::size) : 0;
+  const std::uint64_t stragglers = random.one_of({0, 2, 20});
+  const bool one_way = random.percent(30);
+  const Time end = mesh.now + random.up_to(3 * Mesh::lease);
+  mesh.delay = [=, &mesh, &random, other = mesh.delay](NodeId from, NodeId to, const Batch& batch) {
+    if (mesh.now >= end) return other(from, to, batch);
+    const bool leaves = (side >> raw(from) & 1) != 0;
+    const bool enters = (side >> raw(to) & 1) != 0;
+    if (leaves != enters && (leaves || !one_way) && (batch.pulse.empty() || !one_way)) return Duration{never};
+    return random.percent(stragglers) ? random.up_to(Mesh::lease) : other(from, to, batch);
+  };
+}
+
+TEST(PulseSeeds, NorInSplitsOrAmongStragglers) {
+  Story lender{5};
+  const char* wanted = std::getenv("FDSM_HISTORIES");
+  for (std::uint64_t seed = 1; seed <= (wanted != nullptr ? std::stoull(wanted) : 10) && !HasFailure();
+       ++seed) {
+    SCOPED_TRACE(seed);
+    Random random{seed};
+    Mesh mesh{lender};
+    const std::uint64_t before = mesh.total(&Counters::leases_prolonged);
+    std::uint64_t most = before;
+    for (int round = 0; round < 30; ++round) {
+      mesh.delay = [](NodeId, NodeId, const Batch&) { return Duration{}; };
+      mesh.run_for(random.up_to(2 * Mesh::lease));
+      draw_trouble(mesh, random);
+      draw_disorder(mesh, random);
+      mesh.run_for(random.up_to(3 * Mesh::lease));
+      most = std::max(most, mesh.total(&Counters::leases_prolonged));
+    }
+    EXPECT_GT(most, before);
+  }
+}
+
 TEST_F(PulseLinks, ALeaseFromAfterTheRanksCameShowsThatTheKeeperKnowsOfThem) {
   mesh.delay = [](NodeId from, NodeId to, const Batch&) {
     return raw(from) == tenant && raw(to) == keeper ? never : Duration{};

@@ -145,6 +145,28 @@ TEST(Pulse, AReaderThatOnlyPulsesReachHoldsUpNoWrite) {
   EXPECT_TRUE(story.write(writer, new_value));
 }
 
+// It is back in the pulses, but hears of no eviction. The cut begins at each part of their period.
+TEST(Pulse, ItDoesNotReviveTheCopyOfAReaderThatWasEvicted) {
+  for (Duration phase{}; phase < Timing{Story::lease}.pulse; phase += 50ms) {
+    QuietCluster story{12};
+    const NodeId evicted = story.leaf();
+    Process& reader = *story.programs[raw(evicted)];
+    ASSERT_TRUE(story.write(story.leaf(1), old_value));
+    ASSERT_EQ(story.load(reader), old_value);
+    story.wait(2 * Story::lease + phase);
+    story.fabric().isolate({evicted});
+    ASSERT_TRUE(story.write(story.leaf(1), new_value));
+    story.lose([&](NodeId, NodeId to, const Batch& batch) {
+      return to == evicted && (carries<msg::Invalidate>(batch) || carries<msg::Registered>(batch) ||
+                               carries<msg::Vacate>(batch) || carries<msg::Listing>(batch));
+    });
+    story.fabric().heal();
+    EXPECT_NE(story.load(reader, 4 * Story::lease), old_value);
+    story.lose_nothing();
+    EXPECT_EQ(story.load(reader), new_value);
+  }
+}
+
 /// It has been quiet for so long that drift could explain the standstill to any of its keepers.
 TEST(Pulse, NothingIsSavedThatAQuietHostHasComputedAfterAStandstill) {
   QuietCluster story{24};
