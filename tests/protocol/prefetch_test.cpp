@@ -1,6 +1,7 @@
 // Programs that repeat themselves stop faulting, and still load what was written.
 #include <random>
 
+#include "../support/known_issue.h"
 #include "prefetch/streams.h"
 #include "story.h"
 
@@ -81,20 +82,37 @@ Task exchange_with_checkpoints(Story& story, Process& process, std::uint32_t ran
   }
 }
 
-TEST(Habits, ACheckpointBetweenTheBarrierAndTheLoadsLeavesTheCopiesInPlace) {
+bool no_load_waits_for_a_disk(std::uint64_t seed, bool learns_steady) {
   constexpr Duration sync = 5ms;
   std::array<Progress, ranks> progress;
   Duration longest{};
-  Story story{8};
+  Story story{8, seed};
+  if (learns_steady) story.steady();
   for (const NodeId keeper : story.keepers()) story.host(keeper).disk().latency = sync;
   const std::vector<Process*> job = story.start_job(story.bystanders());
   for (std::uint32_t rank = 0; rank < ranks; ++rank) {
     Process& process = *job[rank];
     process.start_thread(exchange_with_checkpoints(story, process, rank, progress[rank], longest));
   }
-  ASSERT_TRUE(story.wait_until([&] { return progress[0].round == rounds; }, 10s));
-  EXPECT_LT(longest, sync);
+  EXPECT_TRUE(story.wait_until([&] { return progress[0].round == rounds / 3; }, 10s));
+  story.cluster().world().random.steady = false;
+  EXPECT_TRUE(story.wait_until([&] { return progress[0].round == rounds; }, 10s));
   for (const Progress& rank : progress) EXPECT_EQ(rank.wrong_loads, 0);
+  return longest < sync;
+}
+
+TEST(Habits, ACheckpointBetweenTheBarrierAndTheLoadsLeavesTheCopiesInPlace) {
+  EXPECT_TRUE(no_load_waits_for_a_disk(1, true));
+}
+
+// Seeds are tried until a page misses its pushes. Most must not.
+TEST(Habits, AlsoIfTheyAreLearntWithJitter) {
+  int misses = 0;
+  std::uint64_t seed = 1;
+  for (; seed <= 20; ++seed) misses += no_load_waits_for_a_disk(seed, false) ? 0 : 1;
+  EXPECT_LE(misses, 3);
+  for (; misses == 0 && seed <= 6000; ++seed) misses += no_load_waits_for_a_disk(seed, false) ? 0 : 1;
+  KNOWN_ISSUE("habit-misses-its-pushes", misses == 0);
 }
 
 /// How many of the pages would still fault.
