@@ -71,6 +71,16 @@ Eight shakes of all stories followed. Five passed, two failed only the check of 
 `Couriers.WriterKeepsItsLeaseWhenTwoKeepers*`, as it did before these fixes (`FDSM_SHAKE=3008`). The writer dialled two of its three keepers after 0.56 and 0.79 s,
 and the third not within the 0.9 s allowed. It was not fenced. Why that dial was late is not traced. The 55 slow stories have had few shakes, and probably hide more.
 
+## Asserted again
+
+| story | now |
+| --- | --- |
+| `Cuts.ASlowBridge*` | With pulses, no writer was fenced in 26 shakes, nor in 30 with no jitter. It demands that again, and only its lapses are the known issue |
+| `Exchanges.AStripThatIsRewritten*` | It learns with jitter again, and passed 151 shakes |
+| `Habits.ACheckpointBetween*` | With jitter it still failed 1 of 151, though `crossed-strip-leaves-plan` was gone. It stays staged. A twin with jitter allows 3 misses in 20 seeds, and finds `habit-misses-its-pushes` |
+| `PacketLoss.HostThatLosesMost*` | Never deaf, it failed 1 of 10 shakes, and 2 of 31 with no jitter. It stays staged. A twin that is never deaf allows 2 runs of 20 half a lease more |
+| `Couriers.SoDoesOneWhoseLinks*` | The last keeper was reached after 0.17 s at a latency of 1 ms, and after 0.46 to 0.96 s at 30 ms, in 9 shakes. It allows 0.9 and 1.2 s. Without pulses that took 0.47 to 0.87 s |
+
 ## Which shake CI takes
 
 The commit's hash gives it. A shake from the clock would fail a commit that had passed an hour before, for a story that one shake in a hundred breaks. This way each commit meets a new shake, and any run of that commit repeats it.

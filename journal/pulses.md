@@ -86,7 +86,9 @@ At 100 nodes, a third of the time is the kernel's, for 53 turns a second, and th
 - *Wrong guess:* that a tenant must check that a pulse follows the last one that it left. The model holds without that, since it cannot be present otherwise.
 - Witnesses were first chosen by a hash alone. Among 200 nodes most were outside the row and the column, so they now go by that first. That was a guess at a high count, and did not lower it.
 - Six planted bugs escaped the seeded mesh, because a link needs a heartbeat's answer after any absence, and that hides them. They have direct tests, and the model, which lacks that rule, has most of them.
-- Stories of rounds, gateways and rests relied on heartbeats to give a node many peers. They now run without pulses.
+- Stories of rounds, gateways and rests relied on heartbeats to give a node many peers. They now run without pulses, and most have a twin with them.
+- A report that crossed the pulse on its way passed for the child's report on the next. So the parent did not wait, and the next report crossed too.
+  In seed 262 of `PulseSeeds.NoLease*`, seven nodes of twelve were still absent after 40 calm leases, and all sent heartbeats at the old rate. No lease was too long. A parent now waits for such a child.
 
 ## What is left
 

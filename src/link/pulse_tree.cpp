@@ -29,10 +29,14 @@ void PulseTree::take_report(NodeId from, const Pulse& report) {
   if (from < context_.self.node) return;
   Child& child = children_[from];
   child.heard_at = context_.now;
-  if (std::exchange(child.reported, true) || entered_at_ != never) return;
-  if (!planted("pulse-loses-strikes")) gathered_.struck.add(report.struck);
-  // Its renewals were for those who were present in some other pulse.
-  if (report.entry == Time{} || (report.after != last_ && !planted("pulse-counts-any-report"))) return;
+  if (!planted("pulse-loses-strikes") && entered_at_ == never) gathered_.struck.add(report.struck);
+  // Its renewals were for those who were present in some other pulse. If it has crossed the last one on the
+  // way, a better report will come. Not to wait for that would cross the next one too, and so on for ever.
+  if (report.after != last_ && !planted("pulse-counts-any-report")) {
+    child.reported = child.reported || planted("crossed-report-ends-the-wait");
+    return;
+  }
+  if (std::exchange(child.reported, true) || entered_at_ != never || report.entry == Time{}) return;
   child.entry = report.entry;
   gathered_.present.add(report.present);
   oldest_entry_ = std::min(oldest_entry_, context_.now - std::clamp(report.age, {}, context_.timing.lease));
@@ -138,7 +142,8 @@ std::optional<NodeId> PulseTree::choose_parent() {
   };
   const std::size_t self = raw(context_.self.node);
   for (std::size_t node = self; node != 0;) {
-    if (serves(node = parent_of(node), probes)) return static_cast<NodeId>(node);
+    node = parent_of(node);
+    if (serves(node, probes)) return static_cast<NodeId>(node);
   }
   // In a split, most of these may be silent, so only a few are asked again.
   for (std::size_t node = 1; node < self; ++node) {

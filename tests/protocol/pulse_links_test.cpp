@@ -393,6 +393,22 @@ TEST_F(InnerNode, CountsOnlyAChildThatHasLeftTheSamePulse) {
   }
 }
 
+TEST_F(InnerNode, WaitsForAChildWhoseLastReportCrossedThePulse) {
+  settle();
+  const auto report_after = [&](std::uint64_t number) {
+    Pulse report{.after = {{NodeId{0}, Incarnation{1}}, number}, .entry = 1s};
+    report.present.add(child);
+    tree.take(child, report);
+    tree.advance({});
+  };
+  report_after(pulses - 1);
+  context.now += context.timing.pulse;
+  tree.advance({});
+  context.now += 1ms;
+  report_after(pulses);
+  EXPECT_TRUE(sent[NodeId{0}].present.has(child));
+}
+
 // That was the entry of its last start, or one that another parent has counted.
 TEST_F(InnerNode, TakesNoLeaseFromAnEntryThatIsNotItsOwn) {
   settle();
