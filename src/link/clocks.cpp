@@ -58,8 +58,11 @@ bool Clocks::admits(const Batch& batch, const Context& context, Duration patienc
     // Over so long, the allowance for drift could hide a standstill.
     const bool long_quiet =
         pulsed_at_ > last_heard_->here + context.timing.lease && !planted("quiet-hides-standstill");
-    if (silence > context.timing.stranded + patience && !planted("stopped-clock-saves") &&
-        (long_quiet || missed > context.timing.standstill)) {
+    // A pulse may come well after the peer's last sign of life, so its absence counts sooner.
+    const bool doubtful =
+        long_quiet ? silence > context.timing.standstill
+                   : silence > context.timing.stranded + patience && missed > context.timing.standstill;
+    if (doubtful && !planted("stopped-clock-saves")) {
       doubted_since_ = std::min(doubted_since_, now);
       return false;
     }
