@@ -20,7 +20,11 @@ Runs took turns, and every digest agreed.
 Nodes with ranks also take seven eighths of the shares of their machine's other nodes.
 
 **Recalls wait in a line.** A node gives up 128 MB of shards at a time. To the others it answers `Postponed`, which only restarts the keepers' wait. A recall that waits is the same as one whose message is slow, so the models need no change.
-An outsider whose request is 0.3 leases late names the shard (`Expedite`), the keepers say so in `Vacate`, and that shard leaves the line. A shard that waits behind others' saves is called postponed too, for up to 100 leases.
+An outsider whose request is 0.3 leases late names the shard (`Expedite`), the keepers say so in `Vacate`, and that shard leaves the line.
+
+**Only confirmed saves buy time.** For the shards that are going, the `Saver` sends `Postponed` six times a lease, if three keepers have answered saves since the last time, and for up to 100 leases.
+It leaves out a shard with a hedged save. The same rule for the shards in the line changed no story, and was taken out: the keepers of the shards ahead give the node up first.
+At first a node postponed whatever became of its saves, for up to 100 leases. In the story where all are lost, a read that began 1 s after the recall had no answer in 2 s. Now it has.
 
 **A private run is a `Page` with a count,** and a fingerprint for each page. `find` dissolves it, so no step of the protocol knows of runs. An extent's pages all get one serial, the highest of them plus one, which keeps runs whole here and in every list of versions.
 
@@ -93,5 +97,9 @@ The roofline is one copy for each keeper, about 30 ms, beside the disk's 80.
 ## Limits
 
 - Outsiders that wait for many shards at once wait for all of those to be saved: about 0.15 s for each 32 MB here.
+- A node whose saves are all lost still costs two leases, with no `Postponed` sent. Keepers end its session after one, and must then wait out the lease that they gave. The node could give that up on its own word, as a lapsed one does, but that needs a model.
+- Shards in the line are postponed whatever becomes of the saves. Where they have other keepers than the shards ahead, a read may wait 0.3 leases longer still. No story has that.
+- Saves that are confirmed in other shards keep a shard postponed whose own have not begun.
+- The rule of confirmed saves was tried in the simulator only, and `bench/large/run` was not repeated.
 - In the ocean's own set-up, half of the pages still come by requests. That was not traced.
 - A rank of 20 GB was not run, for want of disk.

@@ -15,9 +15,6 @@ namespace {
 constexpr int idle_leases = 20;
 /// Hiding a page may copy it.
 constexpr std::uint64_t pages_hidden_a_tick = 1024;
-/// A shard with more may have to wait for its saves, for up to so many leases from its recall.
-constexpr std::size_t most_pages_in_no_time = 64;
-constexpr int longest_postponement = 100;
 constexpr std::uint8_t most_wakings = 12;
 
 template <class Value>
@@ -352,11 +349,6 @@ void Tenancies::on(Peer from, const msg::Vacate& vacate) {
 // need the first shard, which has the job record.
 bool Tenancies::postpones(ShardId shard, const Tenancy& tenancy, bool awaited) {
   if (tenancy.lapsed || context_.era.exclusive % 2 == 0) return false;
-  // The shards that go together can take longer than a lease, and its saves may be the last of them.
-  if (tenancy.state == State::vacating) {
-    return vacating_.size() > 1 && holdings(shard).pages > most_pages_in_no_time &&
-           context_.now < tenancy.recalled_at + longest_postponement * context_.settings.lease;
-  }
   return tenancy.state == State::active && !awaited && shard != ShardId{0} &&
          !planted("recalls-all-at-once") && !recall_line_.lets_through(shard, holdings(shard).pages);
 }

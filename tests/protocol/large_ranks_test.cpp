@@ -1,5 +1,6 @@
 // A rank with many private pages: they share records, come by the extent, and are given up a few shards at a
 // time.
+#include "../support/known_issue.h"
 #include "job_story.h"
 
 namespace fdsm::sim {
@@ -120,6 +121,87 @@ TEST(LargeRanks, OutsiderGoesAheadOfTheRecallsThatWaitTheirTurnAndTheJobOutlasts
   for (std::uint64_t page = 0; page < pages; page += 7)
     EXPECT_EQ(story.load_at(0, {PageId{page}, 0}), 100 + page);
   EXPECT_LE(story.counters().pages_loaded, 4U);  // The outsider has come first for three, and the job record.
+}
+
+/// The first rank has 128 unsaved pages in each of so many shards.
+struct UnsavedStory : LargeStory {
+  static constexpr std::uint64_t half = 16384;
+
+  explicit UnsavedStory(std::uint64_t shards, std::uint64_t pages_in_recalls = Settings{}.pages_in_recalls)
+      : LargeStory({.block_pages = 2 * half, .founders = 5, .pages_in_recalls = pages_in_recalls}) {
+    start();
+    for (const std::uint64_t first : {std::uint64_t{0}, half}) fill({PageId{first}, 64 * shards}, 100);
+    wait(50ms);
+    steady();
+  }
+  void slow_disks() {
+    for (Machine& machine : cluster().machines()) machine.disk().latency = 200ms;
+  }
+  bool begin_recalls() {
+    const std::uint64_t before = counters().recalls;
+    restart_keeper();
+    return wait_until([&] { return counters().recalls > before + 1; }, 10s);
+  }
+};
+
+/// How long after the recalls have begun an outsider has its answer, if the rank's saves are all lost.
+Duration answered_after(Duration asks_after, std::uint64_t pages_in_recalls) {
+  UnsavedStory story{8, pages_in_recalls};
+  story.lose(
+      [](NodeId from, NodeId, const Batch& batch) { return from == NodeId{0} && carries<msg::Save>(batch); });
+  EXPECT_TRUE(story.begin_recalls());
+  const Time began = story.now();
+  story.wait(asks_after);
+  EXPECT_TRUE(story.read_at({PageId{500}, 0}, 10s).has_value());
+  return story.now() - began;
+}
+
+TEST(LargeRanks, NodeWhoseSavesAreLostPostponesNoRecall) {
+  // All shards go together, or most wait in the line.
+  for (const std::uint64_t pages_in_recalls : {1 << 15, 200}) {
+    SCOPED_TRACE(pages_in_recalls);
+    EXPECT_LE(answered_after(1s, pages_in_recalls), 1s + Story::bound);
+    // Keepers wait a lease for its saves, and then until the lease that they have last given is over.
+    const Duration first = answered_after(0s, pages_in_recalls);
+    EXPECT_LE(first, 2 * Story::lease);
+    KNOWN_ISSUE("lost-saves-cost-two-leases", first <= Story::bound);
+  }
+}
+
+TEST(LargeRanks, NodeWhoseShardsWaitBehindConfirmedSavesIsKept) {
+  constexpr std::uint64_t shards = 48;
+  UnsavedStory story{shards};
+  story.slow_disks();
+  ASSERT_TRUE(story.begin_recalls());
+  // While these wait, keepers have no patience to spare for the job.
+  std::vector<Pending<Answer>> reads;
+  for (std::uint64_t page = 0; page < 64 * shards; page += 512)
+    reads.push_back(story.begin(story.attach(NodeId{2}).read(PageId{page})));
+  story.wait(2 * Story::lease);
+  ASSERT_GT(story.counters().dirty_pages + story.counters().debts, 128U);
+  for (const Pending<Answer>& read : reads) EXPECT_EQ(story.outcome(read, 60s), Outcome::ok);
+  ASSERT_TRUE(story.becomes_whole(NodeId{2}));
+  EXPECT_EQ(story.counters().fences, 0U);
+  EXPECT_EQ(story.counters().lapses, 0U);
+  for (std::uint64_t page = 0; page < 64 * shards; page += 64)
+    ASSERT_EQ(story.load_at(0, {PageId{page}, 0}), 100 + page);
+}
+
+TEST(LargeRanks, OutsidersOfManyShardsNeedNotWaitForAllOfThemToBeSaved) {
+  constexpr std::uint64_t shards = 48;
+  UnsavedStory story{shards, 200};
+  story.slow_disks();
+  ASSERT_TRUE(story.begin_recalls());
+  story.wait(500ms);
+  std::vector<Pending<Answer>> reads;
+  for (std::uint64_t page = 0; page < 64 * shards; page += 64)
+    reads.push_back(story.begin(story.attach(NodeId{2}).read(PageId{page})));
+  const auto answered = [&] {
+    return std::ranges::all_of(reads, [](const Pending<Answer>& read) { return read->has_value(); });
+  };
+  KNOWN_ISSUE("outsiders-await-whole-shards", story.wait_until(answered, Story::bound));
+  ASSERT_TRUE(story.wait_until(answered, 60s));
+  EXPECT_EQ(story.counters().fences, 0U);
 }
 
 TEST(LargeRanks, NodeWithRanksTakesMostOfItsMachinesMemory) {
