@@ -3,8 +3,10 @@
 namespace fdsm {
 namespace {
 
-/// No fault tells of a store to a writable page.
-constexpr Duration word_poll = std::chrono::microseconds{100};
+/// No fault tells of a store to a writable page. The looks get rarer as the wait goes on, since they take
+/// processor time from a writer that may be late for lack of it.
+constexpr Duration quickest_look = std::chrono::microseconds{100};
+constexpr Duration rarest_look = std::chrono::milliseconds{2};
 
 }  // namespace
 
@@ -19,7 +21,13 @@ std::optional<bool> Gates::reached(const Gate& gate) {
 
 bool Gates::shut(const Gate& gate) {
   if (reached(gate).value_or(true)) return false;
-  if (table_.find(gate.page)->access() == Access::write) context_.wake_at(context_.now + word_poll);
+  if (table_.find(gate.page)->access() != Access::write) return true;
+  // A gate that holds only pulls gets a group with no requests, for its age.
+  const Time until = context_.now + context_.lease_over(6);
+  const Group& group =
+      groups_.try_emplace({gate.page, gate.offset, gate.value}, Group{until, {}}).first->second;
+  context_.wake_at(context_.now +
+                   std::clamp<Duration>((until - group.until) / 16, quickest_look, rarest_look));
   return true;
 }
 
@@ -35,8 +43,11 @@ bool Gates::hold(msg::Request& request) {
 std::vector<msg::Request> Gates::take_released() {
   std::vector<msg::Request> released;
   std::erase_if(groups_, [&](auto& entry) {
+    const auto& [page, offset, value] = entry.first;
+    const Gate gate{Gate::Kind::word, offset, page, value};
     const Group& group = entry.second;
-    if (context_.now < group.until && shut(group.requests.front().gate)) return false;
+    if (context_.now < group.until && (group.requests.empty() ? reached(gate) == false : shut(gate)))
+      return false;
     released.insert(released.end(), group.requests.begin(), group.requests.end());
     return true;
   });
