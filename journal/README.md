@@ -170,3 +170,4 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Auditing lending](auditing-lending.md) | current |
 | [Stories that passed by their seed](lucky-stories.md) | current |
 | [Marks, transcripts and a page's states](marks-transcripts-states.md) | current |
+| [A starved host](a-starved-host.md) | current |
