@@ -84,7 +84,9 @@ void Reset::remind() {
   for (const Member& member : members_) {
     const NodeId node = member.peer.node;
     if (phase_ == Phase::open) {
-      if (member.caught_up != Incarnation{} || !links_.can_keep(node)) continue;
+      // The steward's own keeper is told however late its disk is, since no later reminder may come.
+      if (member.caught_up != Incarnation{} || (node != context_.self.node && !links_.can_keep(node)))
+        continue;
       const bool has_record = record_.view.generation == view_.generation;
       if (!member.accepted && !first && long_wait && has_record) links_.post(node, record_);
       links_.post(node, opening());
