@@ -147,7 +147,7 @@ void Stays::prefer_this_machine(Page& page) {
     if (request->urge.guess && (request == queue.begin() || request->urge.awaited)) return;
     if (context_.same_machine(request->from.peer.node) && !request->urge.guess) {
       if (request == queue.begin()) return;
-      const bool fair = request->last_seen <= longest_wait || planted("machine-keeps-the-page");
+      const bool fair = request->last_seen <= longest_wait;
       if (fair && keep_until(page, *request) <= context_.now)
         return void(std::rotate(queue.begin(), request, request + 1));
     }

@@ -20,9 +20,9 @@ PulseTree::Hooks Links::pulse_hooks() {
   return {.silent = [this](NodeId node) { return silent(peer(node)); },
           .ping = [this](NodeId node) { ping(node); },
           .send =
-              [this](NodeId node, Pulse pulse) {
+              [this](NodeId node, const Pulse& pulse) {
                 Link& link = this->link(node);
-                link.pulse.assign(1, std::move(pulse));
+                link.pulse.assign(1, pulse);
                 schedule(link);
                 if (node < context_.self.node) keep_leased(node);  // Only then is a way to it looked for.
               },

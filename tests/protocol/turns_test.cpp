@@ -164,6 +164,26 @@ Task store_now_and_then(Process& process, std::mt19937_64& random, std::set<Node
   }
 }
 
+Task add_without_pause(Job& job, Process& rank) {
+  for (;;) {
+    const Mapped page = co_await rank.touch(Story::word.page, Access::write);
+    note_turn(job, rank, page, job.turns.size());
+    co_await rank.sleep(10us);
+  }
+}
+
+// So one of them is always in the queue.
+TEST(Turns, NoMachineKeepsThePageAmongWritersThatNeverPause) {
+  Job job{{1, 1, 1, 1, 4}, 1};
+  for (Process* rank : std::span(job.ranks).last(4)) rank->start_thread(add_without_pause(job, *rank));
+  for (Process* far : std::span(job.ranks).first(4)) {
+    const std::size_t before = job.turns.size();
+    ASSERT_TRUE(job.story.wait_until([&] { return job.turns.size() > before + 100; }, 1s));
+    const Pending<Mapped> store = job.story.begin(far->touch(Story::word.page, Access::write));
+    ASSERT_TRUE(job.story.finish(store, 10 * trip));
+  }
+}
+
 TEST(Turns, NobodyIsStrandedBehindADoorOrALeaderThatDies) {
   std::set<NodeId> served;
   std::mt19937_64 random{1};
