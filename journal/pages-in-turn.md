@@ -80,3 +80,9 @@ Sending a strip once to a machine would cut it fourfold. Beyond that it needs re
 - The bound on fairness starts when a request joins the queue. Counted from the fault, among writers that never pause, another has had up to 6 turns, with the line or without it.
 - A handoff on one machine is no quicker. It needs the rank to pass the page itself, or to give up its core before its work at the barrier.
 - The ocean's step was not timed on idle cores, and nothing here on 100 machines. A page of the reference ocean has about 18 machines, so it should take about 21 trips.
+
+## A rule with no planted bug
+
+`Stays::prefer_this_machine` lets a writer pass only those that began to wait after its last turn. The bug that was planted there, which let it pass all, was caught by luck, and escaped after other changes.
+A story of four writers of one machine that never pause passes with and without the rule, so something else also lets a far writer in. That was not traced. The story stays, and the mark is gone.
+On machines of 1, 1, 1, 1 and 4 nodes, with writers that pause for about 1 ms, the bounds of `NobodyIsLeftOut*` failed in two shakes of three, with the rule. Those count turns from the fault, while a far request is still on its way.

@@ -119,3 +119,14 @@ The bottleneck has moved. From the twentieth subcycle on, one takes 2.0 to 2.3 m
 
 **A starved machine is still the hard case.** In the next run, with no checkpoints, one machine lost three of its four cores. The first step took 17 s, and the second had not ended 29 s later, when the run's time was up.
 That stop left the machines out of step, so the runs that were to follow gave nothing: the twin again, no trunks, a node a machine, and a lost machine.
+
+## One machine, at 336d69b9
+
+16 ranks on 16 cores of an idle machine, three runs in turns with 0e5d7afe. [performance.md](../docs/performance.md#the-ocean) has the rows. In steps an hour:
+
+| | 0e5d7afe | 336d69b9 |
+| --- | --- | --- |
+| Packed, no checkpoints, 300 steps | 81,400, 80,500, 82,800 | 97,500, 96,500, 96,200 |
+| Global arrays on a node a rank, 15 steps | 9,950, 10,870, 10,770 | **7,850, 9,130, 9,060** |
+
+**Global arrays on separate nodes have lost a sixth.** The likely cause is that strips are now imported at their first re-read, and [those imports end again](staying-on-the-plan.md). It was not traced.
