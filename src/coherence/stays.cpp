@@ -1,7 +1,5 @@
 #include "coherence/stays.h"
 
-#include "core/planted.h"
-
 namespace fdsm {
 namespace {
 
