@@ -111,6 +111,8 @@ TEST(Habits, AlsoIfTheyAreLearntWithJitter) {
   std::uint64_t seed = 1;
   for (; seed <= 20; ++seed) misses += no_load_waits_for_a_disk(seed, false) ? 0 : 1;
   EXPECT_LE(misses, 3);
+  // The miss is so rare that a shake's seeds may have none, which does not show that it is gone.
+  if (std::getenv("FDSM_SHAKE") != nullptr) return;
   for (; misses == 0 && seed <= 6000; ++seed) misses += no_load_waits_for_a_disk(seed, false) ? 0 : 1;
   KNOWN_ISSUE("habit-misses-its-pushes", misses == 0);
 }
