@@ -32,14 +32,7 @@ void Harvest::reopen() {
   coherence_.frames().apply();
 }
 
-void Harvest::list() {
-  ahead_ = coherence_.frames().changes().charges();
-  for (const PageRun run : coherence_.frames().dirty_pages()) {
-    if (context_.layout.in_block(run.first)) std::ranges::copy(run.pages(), std::back_inserter(ahead_));
-  }
-  std::ranges::sort(ahead_, std::greater{});
-  ahead_.erase(std::ranges::unique(ahead_).begin(), ahead_.end());
-}
+void Harvest::list() { ahead_ = coherence_.frames().changed_since_checkpoint(); }
 
 void Harvest::stop() {
   ahead_.clear();

@@ -57,6 +57,34 @@ TEST(MemoryCheckpoints, ARestartGoesOnFromTheLastThoughNoDiskHasIt) {
   EXPECT_EQ(story.restart({story.bystanders()[2], story.bystanders()[2]}), 73U);
 }
 
+/// The second rank waits in step 2 while its lease lapses. Its node is back for the meetings before it has
+/// saved the page that the lapse has hidden.
+void lapse_at_the_meeting(MemoryStory& story) {
+  story.take_step(1);
+  story.advance(2);
+  const NodeId absent = story.node_of(1);
+  const auto waiting = story.begin(story.ranks[1]->call(memory_step(2)));
+  story.wait(10ms);
+  story.fabric().isolate({absent});
+  ASSERT_TRUE(story.wait_until([&] { return story.host(absent).engine().counters().lapses > 0; }, 2s));
+  story.lose([absent](NodeId from, NodeId, const Batch& batch) {
+    return from == absent && carries<msg::Save>(batch);
+  });
+  story.fabric().heal();
+  story.begin(story.ranks[0]->call(memory_step(2)));
+  story.wait(Story::lease);
+  story.lose_nothing();
+  ASSERT_EQ(story.outcome(waiting, 10s), Outcome::ok);
+  story.wait(1s);
+}
+
+TEST(MemoryCheckpoints, OneHasThePagesThatALapsedLeaseHasHidden) {
+  MemoryStory story;
+  lapse_at_the_meeting(story);
+  EXPECT_EQ(story.taken(), 2U);
+  EXPECT_EQ(story.restart(), 2U);
+}
+
 /// Both words are 1 in the synced checkpoint and `value` in memory, when the second rank moves.
 void move_with_overlay(MemoryStory& story, std::uint64_t value) {
   story.advance(1);
