@@ -167,6 +167,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Testing the promises on real processes](fault-test.md) | current |
 | [What the code assumes of its surroundings](assumptions.md) | current |
 | [A quick loop](quick-loop.md) | current |
+| [A sound commit lands](a-sound-commit-lands.md) | current |
 | [Auditing lending](auditing-lending.md) | current |
 | [Stories that passed by their seed](lucky-stories.md) | current |
 | [Marks, transcripts and a page's states](marks-transcripts-states.md) | current |

@@ -4,7 +4,7 @@ fdsm_user_test(ocean.published test_published.py PROCESSORS 1 TIMEOUT 600 SANITI
 fdsm_user_test(ocean.tcp test_tcp.py PROCESSORS 2 TIMEOUT 600 SANITIZED)
 fdsm_user_test(ocean.cluster test_cluster.py TIMEOUT 600 SANITIZED ALSO_UNLENT)
 fdsm_user_test(ocean.resume test_resume.py TIMEOUT 600 SANITIZED ALSO_UNLENT)
-fdsm_user_test(ocean.shared test_shared.py CLASS Few PROCESSORS 4 TIMEOUT 600 SANITIZED LONG)
+fdsm_user_test_in_parts(5 ocean.shared test_shared.py CLASS Few PROCESSORS 4 TIMEOUT 600 SANITIZED LONG)
 fdsm_user_test(ocean.shared.many test_shared.py CLASS Many PROCESSORS 16 ONLY_WITH Faults TIMEOUT 1800)
 # Open MPI leaks by design, which a sanitizer would report.
 if(TARGET fdsm-ocean-mpi)

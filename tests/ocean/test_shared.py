@@ -38,15 +38,20 @@ class SharedTest(OceanTest):
 class Few(SharedTest):
     MODEL = "--grid", "96x48x6", "--fields", "7", "--steps", "60"
 
-    def test_on_one_host(self) -> None:
-        for option in "--sync=barrier", "--sync=neighbours", "--layout=global":
-            with self.subTest(option):
-                self.survives(option, 1, 6, self.MODEL, option)
+    def test_barriers_on_one_host(self) -> None:
+        self.survives("job", 1, 6, self.MODEL, "--sync=barrier")
 
-    def test_on_five_hosts(self) -> None:
-        for option in "--sync=barrier", "--sync=neighbours":
-            with self.subTest(option):
-                self.survives(option, 5, 2, self.MODEL, option)
+    def test_neighbours_on_one_host(self) -> None:
+        self.survives("job", 1, 6, self.MODEL, "--sync=neighbours")
+
+    def test_the_global_layout_on_one_host(self) -> None:
+        self.survives("job", 1, 6, self.MODEL, "--layout=global")
+
+    def test_barriers_on_five_hosts(self) -> None:
+        self.survives("job", 5, 2, self.MODEL, "--sync=barrier")
+
+    def test_neighbours_on_five_hosts(self) -> None:
+        self.survives("job", 5, 2, self.MODEL, "--sync=neighbours")
 
 
 class Many(SharedTest):

@@ -1,19 +1,18 @@
+include(GoogleTest)
+
+# fdsm_stories(TARGET PREFIX [PROPERTY VALUE]...) makes each story a test, with a time limit of its own.
+function(fdsm_stories target prefix)
+  gtest_discover_tests(${target} TEST_PREFIX ${prefix}. NO_PRETTY_TYPES NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 300 PROPERTIES LABELS simulated ${ARGN})
+endfunction()
+
 file(GLOB scenarios CONFIGURE_DEPENDS *.cpp)
 add_library(protocol_scenarios OBJECT ${scenarios})
 target_link_libraries(protocol_scenarios PUBLIC fdsm_sim GTest::gtest_main)
 fdsm_unity(protocol_scenarios PARTS 8)
 add_executable(protocol_test)
 target_link_libraries(protocol_test PRIVATE protocol_scenarios)
-foreach(part RANGE 7)
-  add_test(NAME protocol.scenarios.${part} COMMAND protocol_test)
-  set_tests_properties(protocol.scenarios.${part} PROPERTIES COST 100 ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${part}")
-endforeach()
-
-# FDSM_SHAKE moves the random numbers.
-foreach(part RANGE 15)
-  add_test(NAME protocol.shaken.${part} COMMAND protocol_test CONFIGURATIONS shake)
-  set_tests_properties(protocol.shaken.${part} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=16;GTEST_SHARD_INDEX=${part}")
-endforeach()
+fdsm_stories(protocol_test protocol.scenarios)
 
 set(seeds 2000)
 if(FDSM_SANITIZE)

@@ -288,8 +288,11 @@ Duration stores_past_one_way_cuts(std::uint64_t seed) {
 }
 
 // It takes bad luck in several searches, so many seeds are tried.
-TEST(KnownWaits, OneWayCutsOfOneHostCostOneFailure) {
-  for (std::uint64_t seed = 1; seed <= 100; ++seed)
+using OneWayCuts = testing::TestWithParam<std::uint64_t>;
+INSTANTIATE_TEST_SUITE_P(KnownWaits, OneWayCuts, testing::Range<std::uint64_t>(1, 100, 10));
+
+TEST_P(OneWayCuts, OfOneHostCostOneFailure) {
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + 10; ++seed)
     EXPECT_LE(stores_past_one_way_cuts(seed) / 1ms, Story::bound / 1ms) << "seed " << seed;
 }
 
