@@ -138,7 +138,8 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [MPI, futexes and children of fork](mpi-and-futexes.md) | current, but for children of `fork`: see [fork-maps-the-block.md](fork-maps-the-block.md) |
 | [One family, one account, one node](one-family-one-node.md) | current |
 | [`fork` returns with the block mapped](fork-maps-the-block.md) | current |
-| [Fortran calls that store take `class(*)`, and refuse components](fortran-arguments-are-never-copied.md) | current |
+| [Fortran calls that store take `class(*)`, and refuse components](fortran-arguments-are-never-copied.md) | replaced by the next |
+| [Fortran's calls recognise the compiler's copies](fortran-copies-are-recognised.md) | current |
 | [Variables and files outside the block](private-state.md) | current |
 | [Programs that the library cannot tell apart](programs-that-look-alike.md) | current |
 | [MPI receives through a copy, and no GPU registers the block](closing-pins.md) | current |

@@ -1,6 +1,6 @@
 # Fortran calls that store take `class(*)`, and refuse components
 
-Status: current.
+Status: replaced by [fortran-copies-are-recognised.md](fortran-copies-are-recognised.md), since gfortran 14 copies for `class(*)` too.
 
 It replaces [fortran-ways-to-declare-an-argument.md](bugs/bindings/fortran-ways-to-declare-an-argument.md), [fortran-failed-get-copied-back.md](bugs/bindings/fortran-failed-get-copied-back.md) and
 [fortran-sound-arguments-refused.md](bugs/bindings/fortran-sound-arguments-refused.md).

@@ -2,9 +2,33 @@
 ! argument: gfortran 12 takes a name from ASSOCIATE or SELECT RANK to be contiguous already, gives a transposed
 ! expression the wrong shape, and puts its copy back whatever the call has done.
 
+! gfortran 11 rewrites a descriptor that goes to a C function, even the caller's pointer. So that gets a copy.
+subroutine lay_out(x, layout)
+  type(*), target, intent(in) :: x(..)
+  type(array_layout), intent(out) :: layout
+  abstract interface
+    subroutine lay_out_unconverted(own, layout)
+      import :: gfortran_descriptor, array_layout
+      type(gfortran_descriptor), intent(inout) :: own
+      type(array_layout), intent(out) :: layout
+    end subroutine
+  end interface
+  procedure(lay_out_unconverted), pointer :: lay_out_own
+  type(c_funptr), volatile :: opaque
+  type(gfortran_descriptor) :: own
+  if (is_gfortran .and. rank(x) > 0) then
+    own = own_descriptor(x)
+    opaque = c_funloc(lay_out_described)
+    call c_f_procpointer(opaque, lay_out_own)
+    call lay_out_own(own, layout)
+  else
+    call lay_out_described(x, layout)
+  end if
+end subroutine
+
 ! Asks the array's C descriptor. Fortran has no element of an array of any type, and gfortran 12 misplaces those of a
 ! pointer to a component.
-subroutine lay_out(x, layout)
+subroutine lay_out_described(x, layout)
   type(*), target, intent(in) :: x(..)
   type(array_layout), intent(out) :: layout
   integer, parameter :: derived_type = 6
@@ -20,14 +44,12 @@ subroutine lay_out(x, layout)
   integer(c_intptr_t) :: i(15)
   integer(int64) :: given(15)
   integer :: axis
+  if (is_gfortran .and. rank(x) > 0) own = own_descriptor(x)
   call copy_head(head, x, c_sizeof(head))
   layout%first = head%first
   layout%element_bytes = head%element_bytes
   given(:rank(x)) = shape(x, int64)
-  if (is_gfortran .and. rank(x) > 0) then
-    own = own_descriptor(x)
-    given(:rank(x)) = extents_in(own%axes(:, :rank(x)))
-  end if
+  if (is_gfortran .and. rank(x) > 0) given(:rank(x)) = extents_in(own%axes(:, :rank(x)))
   ! A last extent of -1 is an assumed size, which must not pass for empty.
   layout%extents(:rank(x)) = max(given(:rank(x)), 0_int64)
   if (rank(x) > 0 .and. c_associated(layout%first)) then

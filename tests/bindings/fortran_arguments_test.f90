@@ -31,40 +31,34 @@ contains
     allocate (any_points, source=p)
     allocate (anything, source=[1_int64, 2_int64])
     to_x => p%x
-    call dsm%allreduce(p%count, stat=stat)
-    call refused('a sum of a component')
-    call dsm%allreduce(p(2:2)%count, stat=stat)
+    call dsm%broadcast(p%count, 1, stat)
+    call refused('a broadcast of a component')
+    call dsm%broadcast(p(2:2)%count, 1, stat)
     call refused('that of one element')
-    call dsm%allreduce(grid%wave, stat=stat)
+    call dsm%broadcast(grid%wave, 1, stat)
     call refused('that of two dimensions')
-    call dsm%allreduce(any_points%count, stat=stat)
+    call dsm%broadcast(any_points%count, 1, stat)
     call refused('that of a polymorphic array')
-    call dsm%allreduce(waves%im, stat=stat)
-    call refused('a sum of imaginary parts')
-    call dsm%allreduce(to_x, stat=stat)
-    call refused('a sum through a pointer')
-    call dsm%allreduce(to_x(2:), stat=stat)
+    call dsm%broadcast(waves%re, 1, stat)
+    call refused('that of real parts')
+    call dsm%broadcast(to_x, 1, stat)
+    call refused('that through a pointer')
+    call dsm%broadcast(to_x(2:), 1, stat)
     call refused('that of its section')
     associate (named => p%count)
-      call dsm%allreduce(named, stat=stat)
+      call dsm%broadcast(named, 1, stat)
     end associate
-    call refused('a sum of an associated component')
+    call refused('that of an associated component')
     call dsm%broadcast(p%label, 1, stat)
-    call refused('a broadcast of a component')
+    call refused('that of a component of text')
     call dsm%broadcast(words(:) (2:3), 1, stat)
     call refused('that of substrings')
-    call dsm%get('scratch', p%count, stat=stat)
-    call refused('a get into a component')
     call dsm%read(at, p%count, 4_int64, stat)
-    call refused('a read into one')
+    call refused('a read into a component')
     call dsm%read(at, p, 4_int64, stat)
     call refused('a read into an array of a derived type')
     call dsm%read(at, anything, 4_int64, stat)
     call refused('a read into an array of any class')
-    call dsm%allreduce(words, stat=stat)
-    call refused('a sum of text')
-    call dsm%broadcast(p(1), 1, stat)
-    call refused('a broadcast of a derived type')
 
     copy = p%x
     call dsm%allreduce(copy)
@@ -78,7 +72,41 @@ contains
     subroutine refused(what)
       character(*), intent(in) :: what
       call expect(stat == FDSM_INVALID .and. all(p%count == 7) .and. all(nint(p%x) == -1), what)
+      call expect(index(fdsm_message(), 'p%x') > 0, 'the cause of '//what)
     end subroutine
+  end subroutine
+
+  ! A call that stores all of its array can have the compiler's copy.
+  subroutine whole_components()
+    type(point), target :: p(4), grid(3, 2)
+    class(point), allocatable :: any_points(:)
+    complex :: waves(3)
+    real(real64), pointer :: to_x(:)
+    integer, pointer :: shared(:) => null()
+    p = point(-1, (1, 2), 7, 'abc')
+    grid = p(1)
+    waves = (1, 2)
+    allocate (any_points, source=p)
+    to_x => p%x
+    call dsm%allreduce(p%count)
+    call dsm%allreduce(p(2:2)%count)
+    associate (named => p%count)
+      call dsm%allreduce(named)
+    end associate
+    call expect(all(p%count == [28, 56, 28, 28]), 'sums of a component')
+    call dsm%allreduce(to_x)
+    call dsm%allreduce(to_x(2:))
+    call expect(all(nint(p%x) == [-2, -4, -4, -4]), 'sums through a pointer')
+    call dsm%allreduce(grid%wave)
+    call dsm%allreduce(any_points%count)
+    call dsm%allreduce(waves%re)
+    call expect(all(nint(grid%wave%im) == 4) .and. all(grid%count == 7), 'that of two dimensions')
+    call expect(all(any_points%count == 14) .and. all(nint(any_points%x) == -1), 'that of a polymorphic array')
+    call expect(all(nint(waves%re) == 2) .and. all(nint(waves%im) == 2), 'that of real parts')
+    call dsm%array('whole'//achar(iachar('0') + dsm%rank), shared, [4])
+    shared = [1, 2, 3, 4]
+    call dsm%get('whole'//achar(iachar('0') + dsm%rank), p%count)
+    call expect(all(p%count == shared) .and. all(p%label == 'abc') .and. all(nint(p%wave%im) == 2), 'a get')
   end subroutine
 
   subroutine each_kind_of_variable()
@@ -329,14 +357,15 @@ contains
   subroutine empty_sections(last)
     integer, intent(in) :: last
     integer, pointer :: shared(:, :) => null()
-    type(point) :: p(2)
+    type(point) :: p(4)
     integer :: a(4, 4)
     call dsm%array('empty', shared, [4, 4])
+    p = point(0, 0, 0, '')
     a = dsm%rank + 1
     call dsm%allreduce(a(3:last, 3:last))
     call dsm%broadcast(a(3:last, 3:last))
     call dsm%allreduce(a(:, 4:last))
-    call dsm%allreduce(p(2:1)%count)
+    call dsm%allreduce(p(4:last)%count)
     call dsm%put('empty', a(3:last, :))
     call dsm%get('empty', a(:, 4:last))
     call dsm%allreduce(a(2:3, 3:last))
@@ -355,16 +384,15 @@ contains
   subroutine upper_bounds_of_minus_one()
     integer, target :: a(4), west(-4:-1), south(2, -2:-1)
     integer, allocatable :: share(:)
-    integer, pointer :: odd(:), shared(:) => null()
+    integer, pointer :: odd(:), counts(:), shared(:) => null()
     type(point), target :: p(2)
     integer :: stat
     west = [1, 2, 3, 4]
     south = 1
-    call dsm%allreduce(west, stat=stat)
-    call expect(stat == FDSM_INVALID, 'an array that is described like an assumed size')
+    call dsm%allreduce(west)
     call dsm%allreduce(west(-4:-1))
     call dsm%allreduce(south(:, -2:-1))
-    call expect(all(west == [2, 4, 6, 8]) .and. all(south == 2), 'sums of arrays that end at -1')
+    call expect(all(west == [4, 8, 12, 16]) .and. all(south == 2), 'sums of arrays that end at -1')
     allocate (share(0:-1))
     call dsm%allreduce(share(0:-1))
     call dsm%broadcast(share(0:-1))
@@ -382,8 +410,9 @@ contains
     a = 0
     call dsm%read(dsm%offset_of(shared(1)), odd, 8_int64)
     call expect(all(a == [5, 0, 6, 0]), 'a read into it')
-    odd(-2:) => p%count
-    call dsm%read(dsm%offset_of(shared(1)), odd, 8_int64, stat)
+    p = point(0, 0, 0, '')
+    counts(-2:) => p%count
+    call dsm%read(dsm%offset_of(shared(1)), counts, 8_int64, stat)
     call expect(stat == FDSM_INVALID, 'a read into components')
   end subroutine
 
@@ -464,6 +493,7 @@ program fortran_arguments_test
   call dsm%array('scratch', scratch, [256, 2])
   at = dsm%offset_of(scratch(1, dsm%rank + 1))
   call components()
+  call whole_components()
   call each_kind_of_variable()
   counts => points%count
   call copies_through_pointer(counts)

@@ -11,6 +11,7 @@ program fortran_component_test
   type(point), pointer :: points(:)
   real(c_double), pointer :: cells(:, :)
   real(c_double) :: own(n)
+  type(point) :: apart(2) = point(0, 0)
   integer :: round, undone, stat
 
   call dsm%attach()
@@ -19,10 +20,11 @@ program fortran_component_test
   undone = 0
   do round = 1, most_rounds
     if (dsm%rank == 0) then
-      call dsm%broadcast(points%x, stat=stat)
+      call dsm%broadcast(apart%x, stat=stat)
       if (stat /= FDSM_INVALID) error stop 'a component was not refused'
       call dsm%broadcast(cells(1, :))
-      call dsm%read(dsm%offset_of(cells(2, 1)), points%x, 8_c_int64_t, stat)
+      call dsm%read(dsm%offset_of(cells(2, 1)), apart%x, 8_c_int64_t, stat)
+      if (stat /= FDSM_INVALID) error stop 'a read into a component was not refused'
       call dsm%read(dsm%offset_of(cells(2, 1)), cells(1, :), 8_c_int64_t)
     else
       call dsm%broadcast(own)

@@ -1,7 +1,9 @@
 """Arguments that the compiler might pack and copy back, or misplace."""
 
+import os
+
 from known_issue import known_issue
-from user import BUILD, FDSM, UserTest, run
+from user import BUILD, FDSM, UserTest, attempt, run
 
 
 class Components(UserTest):
@@ -23,6 +25,13 @@ class Components(UserTest):
     def test_a_get_that_fails_stores_nothing(self):
         self.assertEqual(self.lines_of("fortran_failed_get_test"), ["whole columns T"] * 2)
 
+    def test_a_refused_broadcast_of_components_should_store_nothing(self):
+        program = BUILD / "bin/fortran_put_back_test"
+        status, output = attempt(FDSM, "run", "-n", 1, "--size", "16M", "--", program)
+        self.assertIn("attached", output)
+        with known_issue("fortran-refused-copy-is-put-back"):
+            self.assertEqual(status, 0)
+
     def test_a_section_may_be_larger_than_the_stack(self):
         lines = self.lines_of("fortran_large_section_test", "sh", "-c", 'ulimit -s 4096; exec "$0"')
         self.assertEqual(lines, ["small section"] * 2)
@@ -32,3 +41,21 @@ class Components(UserTest):
         self.assertEqual(section, "T")
         with known_issue("fortran-empty-taken-for-assumed-size"):
             self.assertEqual(result, "T")
+
+
+class Protected(UserTest):
+    def test_each_variable_comes_back_or_is_refused(self):
+        output = run(FDSM, "run", "-q", "-n", 1, "--size", "16M", "--", BUILD / "bin/fortran_protected_test")
+        results = dict(line.split(": ", 1) for line in output.splitlines())
+        for name in "module", "allocatable", "section", "fixed", "component":
+            self.assertEqual(results[name], "right", name)
+        for name in "growing", "nested", "row":
+            self.assertRegex(results[name], "^refused: .* has allocatable components")
+        self.assertRegex(results["few"], "^refused: .* components such as p%x")
+        self.assertRegex(results["many"], "^refused: .* (components such as p%x|has been freed)")
+        if int(os.environ["GFORTRAN_MAJOR"]) < 14:
+            self.assertEqual(results["local"], "right")
+            return
+        self.assertRegex(results["local"], r"^right|give that as u\(:\)")
+        with known_issue("fortran-local-taken-for-copy"):
+            self.assertEqual(results["local"], "right")

@@ -9,11 +9,19 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
-enum { ranks = 3, cells = 1 << 18, most = cells / 16, forms = 9, calls = 56 };
+enum {
+  ranks = 3,
+  cells = 1 << 18,
+  most = cells / 16,
+  forms = MPI_VERSION * 10 + MPI_SUBVERSION >= 41 ? 12 : 9,
+  calls = 56
+};
 
 static int rank;
 static int* block;
@@ -71,6 +79,11 @@ static void complete(MPI_Request* request, int form) {
     if (form == 6) MPI_Waitsome(2, both, &done, indices, statuses);
     if (form == 7) MPI_Testsome(2, both, &done, indices, MPI_STATUSES_IGNORE);
     if (form == 8) MPI_Request_get_status(both[1], &done, MPI_STATUS_IGNORE);
+#if MPI_VERSION * 10 + MPI_SUBVERSION >= 41
+    if (form == 9) MPI_Request_get_status_all(2, both, &done, MPI_STATUSES_IGNORE);
+    if (form == 10) MPI_Request_get_status_any(2, both, indices, &done, statuses);
+    if (form == 11) MPI_Request_get_status_some(2, both, &done, indices, statuses);
+#endif
   }
   *request = both[1];
 }
@@ -105,7 +118,7 @@ static void receive_message(struct trial trial, int* to, MPI_Datatype* type, MPI
   if (trial.call == 4) {
     MPI_Recv_init(to, trial.count, *type, last, 0, all, request);
     MPI_Start(request);
-    complete(request, trial.form % 8);
+    complete(request, trial.form < 8 ? trial.form : 0);
     MPI_Wait(&sending, none);
     sent[0] += to[0];
     MPI_Isend(sent, trial.length, MPI_INT, next, 0, all, &sending);
@@ -348,7 +361,7 @@ static void receive(struct trial trial, int* to) {
 #endif
   if (trial.persists && trial.call >= 9 && trial.call < 30) {
     // It reads the buffer anew each time.
-    MPI_Start(&request), complete(&request, trial.form % 8);
+    MPI_Start(&request), complete(&request, trial.form < 8 ? trial.form : 0);
     for (int cell = 0; cell < cells; ++cell) to[cell] = cell % 1000 + rank;
     MPI_Startall(1, &request);
   }
@@ -393,6 +406,55 @@ static void leave_the_roots_part_alone(int listed) {
   CHECK(rank != root || (block[0] == 0 && block[1] == 7 && block[2] == 2));
 }
 
+// MPI asks for equal counts, but takes a larger one too.
+static void leave_what_a_scatter_does_not_fill(void) {
+  const int counts[ranks] = {2, 1, 1};
+  const int places[ranks] = {0, 2, 3};
+  const int all[] = {1, 2, 3, 4};
+  block[0] = block[1] = 99;
+  MPI_Scatterv(all, counts, places, MPI_INT, block, 2, MPI_INT, 0, MPI_COMM_WORLD);
+  CHECK(block[0] == all[places[rank]] && block[1] == (rank == 0 ? 2 : 99));
+}
+
+// One part lies below the block and one above, as static and mapped memory do in a program without PIE.
+static void receive_around_the_block(void) {
+  int local = 0;
+  int* const low = mmap((void*)0x10000000, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  MPI_Aint places[2];
+  MPI_Datatype types[3];
+  MPI_Get_address(low, places);
+  MPI_Get_address(&local, places + 1);
+  CHECK(places[0] < (MPI_Aint)block && (MPI_Aint)block < places[1]);
+  MPI_Type_create_struct(2, (int[]){1, 1}, places, (MPI_Datatype[]){MPI_INT, MPI_INT}, types);
+  MPI_Type_create_hindexed_block(2, 1, places, MPI_INT, types + 1);
+  MPI_Type_dup(types[0], types + 2);
+  for (int index = 0; index < 3; ++index) {
+    MPI_Type_commit(types + index);
+    *low = rank + index, local = rank + 7;
+    MPI_Bcast(MPI_BOTTOM, 1, types[index], 0, MPI_COMM_WORLD);
+    CHECK(*low == index && local == 7);
+    MPI_Type_free(types + index);
+  }
+}
+
+static long most_kilobytes(void) {
+  struct rusage use;
+  return getrusage(RUSAGE_SELF, &use), use.ru_maxrss;
+}
+
+enum { gets = 50000 };
+
+// Returns by how many kilobytes that has raised the process's peak.
+static long get_cells_one_by_one(int* to) {
+  const long before = most_kilobytes();
+  MPI_Win_fence(0, window);
+  for (int cell = 0; rank == 0 && cell < gets; ++cell)
+    MPI_Get(to + cell, 1, MPI_INT, 1, 2L * cell, 1, MPI_INT, window);
+  MPI_Win_fence(MPI_MODE_NOSUCCEED, window);
+  for (int cell = 0; rank == 0 && cell < gets; ++cell) CHECK(to[cell] == 14 * cell + 1);
+  return most_kilobytes() - before;
+}
+
 static void receive_on_the_stack_too(void) {
   int local = 0;
   MPI_Aint places[2];
@@ -435,8 +497,9 @@ int main(int count, char** words) {
 #ifdef LACKS_PERSISTENT
     trial.persists = 0;
 #endif
-    // MPICH's MPI_Testall fails on these in any memory.
-    if (MPI_VERSION >= 4 && trial.form == 3 && (trial.persists || trial.call == 55)) trial.form = 2;
+    // MPICH's MPI_Testall and MPI_Request_get_status_all fail on these in any memory.
+    if (MPI_VERSION >= 4 && (trial.form == 3 || trial.form == 9) && (trial.persists || trial.call == 55))
+      --trial.form;
     trial.is_wide = draw(2);
     trial.way = draw(8);
     trial.in_place = draw(2);
@@ -454,6 +517,10 @@ int main(int count, char** words) {
   leave_the_rest_alone();
   leave_the_roots_part_alone(0);
   leave_the_roots_part_alone(1);
+  leave_what_a_scatter_does_not_fill();
+  receive_around_the_block();
+  get_cells_one_by_one(plain);  // For what MPI itself takes.
+  CHECK(get_cells_one_by_one(block) < 2L * gets);
   printf("rank %d agrees, after %ld copies by the kernel\n", rank, copies_by_kernel);
   MPI_File_close(&file), MPI_Win_free(&window);
   MPI_Finalize();

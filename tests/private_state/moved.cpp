@@ -22,7 +22,8 @@ void expect(bool holds, const char* what) {
 
 }  // namespace
 
-int main() try {
+// With an argument it protects all of a vector, since only malloc can tell where an allocation ends.
+int main(int count, char** /*words*/) try {
   fdsm::Block block;
   const auto is_refused = [&] { return fdsm_checkpoint(block.handle(), 2) == FDSM_INVALID; };
   Mean mean;
@@ -49,13 +50,30 @@ int main() try {
   expect(next[0] == 2 && month == 1, "it has taken the old one's place");
 
   std::vector<double> field(100);
-  const auto protect_interior = [&] { block.protect("field", std::span{field}.subspan(10, 80)); };
+  const auto protect_interior = [&] {
+    block.protect("field", std::span{field}.subspan(count > 1 ? 0 : 10, 80));
+  };
   protect_interior();
   expect(!is_refused(), "memory that stays is saved");
   field.reserve(1000);
   expect(is_refused(), "a vector that has grown is refused");
   protect_interior();
   expect(!is_refused(), "its new address is saved");
+
+  void* const list = std::calloc(100, 8);
+  block.protect("list", list, 400);
+  const std::unique_ptr<void, void (*)(void*)> shorter{std::realloc(list, 400), std::free};
+  expect(!is_refused(), "a variable stays if realloc frees only what follows it");
+  void* const bergs = std::calloc(100, 8);
+  block.protect("list", bergs, 800);
+  const std::unique_ptr<void, void (*)(void*)> fewer{std::realloc(bergs, 792), std::free};
+  expect(is_refused(), "one that realloc has cut is refused");
+  // It has room to grow in place, since every allocation has at least 24 bytes.
+  void* const few = std::calloc(1, 8);
+  block.protect("list", few, 8);
+  const std::unique_ptr<void, void (*)(void*)> more{std::realloc(few, 16), std::free};
+  expect(is_refused(), "one that realloc has made longer is refused");
+  block.unprotect("list");
 
   void* cells = std::calloc(100, 1);
   block.protect("cells", cells, 100);

@@ -48,6 +48,34 @@ class Python(ScriptTest):
             ranks=1,
         )
 
+    def test_a_copy_that_the_program_never_had_serves_for_one_checkpoint_and_no_restore(self):
+        self.job(
+            """
+            u = numpy.ones((4, 5), order="F")
+            if first_time("attempt"):
+                block.protect("early", u.ravel())
+                assert "u.ravel()" in refusal(block.restore)
+                block.unprotect("early"); block.restore()
+                block.protect("u", u.ravel()); block.checkpoint(1)
+                assert "'u'" in refusal(block.checkpoint, 2); die()
+            assert block.restore() == 1
+            assert "does not have" in refusal(lambda: block.protect("u", u.ravel()))
+            block.protect("new", u.ravel()); block.unprotect("u"); block.checkpoint(2)
+            """,
+            ranks=1,
+        )
+
+    def test_a_refused_file_leaves_the_others_flushed(self):
+        self.job(
+            """
+            refusal(block.keep_file, "missing/trace"); block.restore()
+            with open("plain", "a") as log:
+                print("one", file=log); block.checkpoint(1)
+                assert os.path.getsize("plain") == 4
+            """,
+            ranks=1,
+        )
+
     def test_nor_is_a_local_or_unpickled_one(self):
         self.job(
             """
@@ -61,6 +89,7 @@ class Python(ScriptTest):
                 block.protect("u", u.copy().reshape(-1)); block.checkpoint(2)
             for protocol in 0, 4, 5:
                 run(protocol)
+            block.unprotect("u")
             view = memoryview(bytearray(8)); block.protect("v", v := numpy.frombuffer(view))
             del v; block.checkpoint(3)
             """,
@@ -472,6 +501,16 @@ class ReleasedFolder(ScriptTest):
 class Cxx(ScriptTest):
     def test_freed_memory_and_whole_objects(self):
         run(*self.command(2), BUILD / "bin" / "test-moved")
+
+    def test_the_same_with_an_allocator_whose_delete_calls_no_free(self):
+        (self.folder / "pool.cpp").write_text(
+            """#include <cstddef>
+            void operator delete(void*) noexcept {}
+            void operator delete(void*, std::size_t) noexcept {}"""
+        )
+        run("c++", "-shared", "-fPIC", "pool.cpp", "-o", "libpool.so", cwd=self.folder)
+        preload = "env", f"LD_PRELOAD={self.folder}/libpool.so"
+        run(*self.command(2), *preload, BUILD / "bin" / "test-moved", "whole")
 
 
 class Fortran(ScriptTest):

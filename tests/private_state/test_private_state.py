@@ -415,7 +415,7 @@ class Room(ScriptTest):
         self.job(full + "; assert raw[-(1 << 20) :].sum() == 1", "--fresh", ranks=1)
 
     def test_a_store_to_a_carried_copy_refuses_the_checkpoint(self):
-        self.job("block.protect('u', numpy.full(9, 1.5)); block.restore(); block.checkpoint(1)", ranks=1)
+        self.job("block.protect('u', u := numpy.full(9, 1.5)); block.restore(); block.checkpoint(1)", ranks=1)
         code = """
             cells = block.map().view("f8"); block.restore()
             cells[cells == 1.5] = 7
@@ -455,7 +455,7 @@ class Room(ScriptTest):
             """
             import time
             cells = block.map()[-(1 << 20) :].view("f8")
-            block.protect("u", numpy.full(9, rank + 1.5)); block.restore()
+            block.protect("u", u := numpy.full(9, rank + 1.5)); block.restore()
             for step in 1, 2:
                 if rank == 0:
                     block.set_timeout(0.05)

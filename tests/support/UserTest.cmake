@@ -39,3 +39,12 @@ function(fdsm_user_test_in_parts count name)
     fdsm_user_test(${name}.${index} ${ARGN} PART ${index} ${count})
   endforeach()
 endfunction()
+
+# NAME.CLASS for each class, which is skipped without the tools of packaging/install-newest-tools.sh.
+function(fdsm_newest_tools_tests name file)
+  foreach(class ${ARGN})
+    string(TOLOWER ${name}.${class} test)
+    fdsm_user_test(${test} ${file} CLASS ${class} PROCESSORS 3)
+    set_tests_properties(${test} PROPERTIES SKIP_REGULAR_EXPRESSION "skipped 'run packaging/install-newest-tools")
+  endforeach()
+endfunction()

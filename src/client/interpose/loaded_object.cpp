@@ -78,10 +78,14 @@ bool LoadedObject::contains(ElfW(Addr) address) const {
   });
 }
 
+std::string_view LoadedObject::own_name() const {
+  const ElfW(Xword) name = entry(DT_SONAME);
+  return name == 0 ? "" : table<char>(DT_STRTAB) + name;
+}
+
 bool LoadedObject::needs(const LoadedObject& other) const {
-  const ElfW(Xword) own_name = other.entry(DT_SONAME);
   const std::array<std::string_view, 3> names{other.path(), other.path().substr(other.path().rfind('/') + 1),
-                                              own_name == 0 ? "" : other.table<char>(DT_STRTAB) + own_name};
+                                              other.own_name()};
   const auto* const strings = table<char>(DT_STRTAB);
   return std::ranges::any_of(entries(), [&](const ElfW(Dyn) & row) {
     return row.d_tag == DT_NEEDED && std::ranges::count(names, strings + row.d_un.d_val) != 0;

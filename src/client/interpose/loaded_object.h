@@ -18,6 +18,8 @@ class LoadedObject {
 
   [[nodiscard]] ElfW(Addr) base() const { return object_.dlpi_addr; }
   [[nodiscard]] std::string_view path() const { return object_.dlpi_name; }
+  /// The name by which others are linked with it. Empty if it has none.
+  [[nodiscard]] std::string_view own_name() const;
   [[nodiscard]] std::span<const ElfW(Phdr)> segments() const {
     return {object_.dlpi_phdr, object_.dlpi_phnum};
   }

@@ -7,7 +7,7 @@
 
 namespace fdsm {
 
-/// Sees `free` and `realloc` in the objects that are loaded by the time that it is made.
+/// Sees `free`, `realloc` and `delete` in the objects that are loaded by the time that it is made.
 class FreeWatch {
  public:
   explicit FreeWatch(std::span<const std::byte> memory);
