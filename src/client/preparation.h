@@ -4,7 +4,11 @@
 #include <mutex>
 #include <vector>
 
+#include "system/result.h"
+
 namespace fdsm {
+
+struct Attachment;
 
 /// The functions that fdsm_before_checkpoint and fdsm_keep_stream have given one handle.
 struct Preparations {
@@ -31,6 +35,8 @@ struct Preparations {
 /// The same before a restore, or what is still in a buffer would outlast the cut. Until the program has begun
 /// its steps, the functions of fdsm_before_checkpoint are left out, since what they use may not exist yet.
 [[nodiscard]] int prepare_cut(bool has_stepped);
+/// At a detach. Syncs what the process has written since its last checkpoint, and fails if some is lost.
+[[nodiscard]] Result<> finish_output(Attachment& self);
 /// Whether fdsm_before_checkpoint has given any handle one that is not just a binding's.
 [[nodiscard]] bool has_programs_functions();
 /// The same for any.

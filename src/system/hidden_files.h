@@ -37,6 +37,18 @@ namespace fdsm {
                                : prefix.parent_path().native() + ".fdsm-folder";
 }
 
+/// The path or prefix, less a folder's slash.
+[[nodiscard]] inline std::string name_of_anchor(const std::filesystem::path& anchor) {
+  const std::string& name = anchor.native();
+  return anchor.extension().native().starts_with(".fdsm-") ? name.substr(0, name.rfind('.')) : name;
+}
+/// Whether what is kept under that anchor includes the path.
+[[nodiscard]] inline bool is_under_anchor(const std::string& path, const std::filesystem::path& anchor) {
+  const std::string name = name_of_anchor(anchor);
+  return path == name ||
+         (name != anchor && path.starts_with(anchor.extension() == ".fdsm-files" ? name : name + "/"));
+}
+
 /// Of the anchor's FileNote and Leave. An empty leave is the user's.
 inline constexpr const char* note_ending = ".fdsm";
 inline constexpr const char* leave_ending = ".fdsm-leave";

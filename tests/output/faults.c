@@ -1,6 +1,7 @@
 /* For LD_PRELOAD. Kills the process before some change of the disk, also one of the library's own, and keeps
  * what each file had when it was last synced. It is run in a folder beside kills/ and synced/. */
 #include <fcntl.h>
+#include <ftw.h>
 #include <signal.h>
 #include <stdio.h>
 #include <sys/sendfile.h>
@@ -42,6 +43,16 @@ int fsync(int descriptor) {
   close(from), close(to);
   return tick(), 0;
 }
+
+#ifdef SYNCS_SYSTEMS
+static int sync_file(const char* path, const struct stat* file, int kind) {
+  const int descriptor = kind == FTW_F && S_ISREG(file->st_mode) ? open(path, O_RDONLY) : -1;
+  return descriptor >= 0 && (fsync(descriptor) || close(descriptor));
+}
+int syncfs(int descriptor) {
+  return (void)descriptor, close(creat("../system-synced", 0600)), ftw(".", sync_file, 9);
+}
+#endif
 
 int fdatasync(int descriptor) { return fsync(descriptor); }
 int ftruncate(int descriptor, off_t length) {

@@ -20,11 +20,13 @@ from user import BUILD, FDSM, SOURCE, Background, own_subnet, run
 
 
 class Plays(ModelTest):
+    FLAGS = ()
+
     def setUp(self):
         super().setUp()
         self.counts, self.top, self.faults = Counter(), self.folder / "play", self.folder / "faults.so"
         self.subnet = own_subnet()
-        run("cc", "-shared", "-fPIC", "-D_GNU_SOURCE", HERE / "faults.c", "-o", self.faults)
+        run("cc", "-shared", "-fPIC", "-D_GNU_SOURCE", *self.FLAGS, HERE / "faults.c", "-o", self.faults)
 
     def synced_forms(self):
         name = ctypes.create_string_buffer(100)

@@ -4,7 +4,7 @@ import unittest
 
 from known_issue import known_issue
 from models import ModelTest, python
-from user import attempt, cluster, run, socket_of
+from user import run
 
 
 class KnownIssues(ModelTest):
@@ -40,19 +40,6 @@ class KnownIssues(ModelTest):
             """))
         with known_issue("hdf5-killed-in-a-write"):
             self.assertIn("it has 7", output)
-
-    def test_outside_a_job_an_hdf5_file_of_the_latest_format_opens_after_a_kill(self):
-        model = python("""
-            import h5py
-            block.restore(); file = h5py.File("out", "a", libver="latest"); block.checkpoint(1), die_once()
-            """)
-        with cluster(self.folder / "c", 5):
-            alone = "env", f"FDSM_SOCKET={socket_of(self.folder / 'c')}", *model
-            attempt(*alone, cwd=self.folder)
-            status, output = attempt(*alone, cwd=self.folder)
-        self.assertTrue(status == 0 or "already open for write" in output, output)
-        with known_issue("lone-hdf5-mark-stays"):
-            self.assertEqual(status, 0, output)
 
     def test_a_log_that_a_slow_pipeline_writes_has_each_step_once_or_is_refused(self):
         model = python("block.keep_file('log'); count_to_six(block.restore(), lambda x: print(x, flush=1))")

@@ -7,7 +7,6 @@ import struct
 import sys
 import unittest
 
-from known_issue import known_issue
 from models import HostsTest, ModelTest, python
 from user import FDSM, Background, run
 
@@ -97,8 +96,15 @@ class LostHosts(ModelTest, HostsTest):
     def test_nor_should_they_append_to_it_after_the_last_checkpoint(self):
         code = "block.keep_files('log'), block.restore(), block.checkpoint(1), append('log', 'summary')"
         status, output = self.across_hosts(self.on(NFS, code))
-        with known_issue("last-appends-collide"):
-            self.assertNotEqual(status, 0, output)
+        self.assertNotEqual(status, 0, output)
+        self.assertIn("may overwrite each other's lines", output)
+
+    def test_hosts_that_each_write_a_log_of_their_own_under_one_prefix_go_on(self):
+        status, output = self.across_hosts(self.on(NFS, """
+            block.keep_files("log"), count_to_six(block.restore(), lambda step: append(f"log-{block.rank}", step))
+            """))
+        self.assertEqual(status, 0, output)
+        self.assertEqual([self.text(f"log-{rank}") for rank in range(3)], ["123456"] * 3)
 
     def test_a_logs_keeper_may_be_on_another_host_in_each_attempt(self):
         status, output = self.across_hosts(self.on(NFS, """

@@ -17,6 +17,7 @@
 #include "client/interpose/loaded_object.h"
 #include "client/output/cxx_files.h"
 #include "client/output/library_files.h"
+#include "client/output/mpi_files.h"
 #include "client/output/pnetcdf_requests.h"
 #include "client/output/rewritten_files.h"
 #include "job/participant.h"
@@ -363,6 +364,7 @@ void set_up() {
     if (library.function("_ZNSt12__basic_fileIcE5closeEv") != nullptr) follow_streams(library);
     return false;
   });
+  mpi_files::watch();
   loads_seen = loads;
 }
 

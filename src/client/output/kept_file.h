@@ -11,7 +11,8 @@ class KeptFile : public Kept {
   [[nodiscard]] static arrays::Checked<std::unique_ptr<Kept>> at(const char* path);
 
   arrays::Checked<void> begin_attempt(Attachment& self, const job::JobRecord& job) override;
-  arrays::Checked<void> put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job) override;
+  arrays::Checked<void> put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job,
+                                 bool is_late) override;
   arrays::Checked<void> take(Attachment& self, RankStore& store, std::uint64_t step) override;
 
  private:

@@ -5,6 +5,7 @@
 #include "client/connection/process.h"
 #include "client/interpose/interposed.h"
 #include "client/output/file_bytes.h"
+#include "client/output/hdf5_mark.h"
 #include "client/output/library_files.h"
 #include "client/output/listed_undo.h"
 #include "client/output/undo_file.h"
@@ -133,6 +134,13 @@ int before_write(void* file, long long place, int count, Handle type) {
   return code_of(before_bytes(file, place, place + count * bytes - 1));
 }
 
+/// A single byte.
+bool is_plain(Handle type) {
+  long long first = 0;
+  long long bytes = 0;
+  return mpi("MPI_Type_get_true_extent_x", type, &first, &bytes) == 0 && first == 0 && bytes == 1;
+}
+
 template <class... Arguments>
 int change(const char* name, void* file, Arguments... arguments) {
   if (files().contains(file)) files().at(file).touch();
@@ -145,6 +153,14 @@ int change(const char* name, void* file, Arguments... arguments) {
 template <bool together>
 int write_file(void* file, long long place, const void* data, int count, Handle type, void* status) {
   const int refusal = before_write(file, place, count, type);
+  // HDF5 writes its superblock as plain bytes.
+  const bool may_be_superblock = count > 0 && files().contains(file) && is_plain(type);
+  const auto plain =
+      may_be_superblock
+          ? without_hdf5_mark(files().at(file).own.get(),
+                              {static_cast<const char*>(data), static_cast<std::size_t>(count)}, place)
+          : std::nullopt;
+  if (plain) data = plain->data();
   const int code = change(together ? "MPI_File_write_at_all" : "MPI_File_write_at", file, place, data,
                           refusal != 0 ? 0 : count, type, status);
   return refusal != 0 ? refusal : code;
