@@ -8,6 +8,8 @@ namespace {
 static_assert(std::has_unique_object_representations_v<Task> &&
               std::has_unique_object_representations_v<Report>);
 
+static_assert(sizeof(Task) <= job::archived_steps_offset);
+
 template <class T>
 job::Tried<T> read_as(Connection& connection, std::uint64_t page, Timeout timeout) {
   return job::ask(connection, call::Read{connection.layout().control_page(page)}, timeout)

@@ -5,6 +5,7 @@
 #include "archive/catalogue.h"
 #include "archive/succession.h"
 #include "arrays/connected.h"
+#include "job/archived_steps.h"
 #include "job/dead_holders.h"
 #include "job/pin.h"
 #include "record/ancestry.h"
@@ -41,7 +42,8 @@ class Copier::Try {
     FDSM_TRY(claim());
     const Result<bool> held = is_there_already();
     if (!held || *held) return held.map([](bool) {});
-    Result<> made = pin().and_then([this] { return write_draft(); });
+    Result<> made =
+        pin().and_then([this] { return tell_steps(); }).and_then([this] { return write_draft(); });
     release();
     made = made.and_then([this] { return publish(); });
     // A full file system gets its room back.
@@ -154,6 +156,22 @@ class Copier::Try {
     task_.changes = record_.changes_at_checkpoint;
     checkpoint_ = record_.checkpoint;
     return {};
+  }
+
+  /// With the pinned one, since ranks keep their files for that only while it is pinned.
+  Result<> tell_steps() {
+    const auto known = in_cluster([this] { return job::read_archived_steps(connection_, timeout_); });
+    FDSM_TRY(known);
+    const auto copies = on_disk([claim = copier_.claim_, archive = post_.archive] {
+      auto found = copies_in(archive);
+      // One whose mount has gone seems empty.
+      return !found || claim->held() ? found : fail(archive.string() + " has gone, or has another writer");
+    });
+    FDSM_TRY(copies);
+    std::vector<std::uint64_t> steps{record_.step};
+    std::ranges::transform(*copies, std::back_inserter(steps), &Copy::step);
+    return in_cluster(
+        [&] { return job::post_archived_steps(connection_, *known, record_, steps, timeout_); });
   }
 
   void release() {

@@ -185,9 +185,9 @@ std::string bar_to_restart(const JobRecord& record, std::uint32_t most_stalls) {
 }
 
 void lose_attempt(JobRecord& record, const Loss& loss) {
-  // A restart would only go back to the checkpoint.
+  // A restart would only go back to the checkpoint, unless it has files to put back.
   if (record.stop == Stop::asked && record.attempts != 0 && record.filling == 0 && record.can_restart() &&
-      record.has_checkpoint)
+      record.has_checkpoint && !record.keeps_files)
     record.stop = Stop::saved;
   if (record.stop == Stop::saved) return end_run(record, State::failed, stopped_status, "");
   if (record.move == Stop::saved) return restart(record, record.reason.get());
@@ -298,6 +298,7 @@ Verdict on(JobRecord& record, const BeginJob& event) {
   record.branches = event.branches;
   const bool goes_on = event.same_job && !anew;
   if (!goes_on) record.restores = event.restores;
+  if (anew) record.keeps_files = false;
   if (goes_on && !record.last_job.finished) {
     if (record.previous_status != stopped_status) record.cadence.note_failure();
   } else {
@@ -459,6 +460,11 @@ Verdict on(JobRecord& record, const AskToStop& event) {
   record.stop = Stop::asked;
   if (record.state == State::running || record.attempts == 0) record.reason.set(event.why);
   return accepted;
+}
+
+Verdict on(JobRecord& record, const NoteKeeping&) {
+  if (record.state != State::running) return overtaken;
+  return std::exchange(record.keeps_files, true) ? needless : accepted;
 }
 
 Verdict on(JobRecord& record, const NoteInput& event) {

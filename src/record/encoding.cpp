@@ -44,6 +44,7 @@ void for_each_field(Record& r, Visit&& visit) {
   all(r.build.processor, r.build_noted_in, r.sockets);
   all(r.memory_policy, r.memory.line, r.memory.taken_up.restore, r.memory.taken_up.serial, r.memory.in_use,
       r.memory.ahead, r.memory.step);
+  all(r.keeps_files);
 }
 
 /// A bit a node, without the zero bytes at the end.

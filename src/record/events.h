@@ -196,6 +196,8 @@ struct NoteChange {
 };
 /// See JobRecord::moved_cells .
 struct NoteMove {};
+/// See JobRecord::keeps_files.
+struct NoteKeeping {};
 
 /// The job's build grows by the rank's. If the two conflict, that node's host is drained instead.
 struct NoteBuild {
@@ -322,12 +324,13 @@ struct UndoLoad {
   Seen seen;
 };
 
-struct Event : std::variant<BeginRun, BeginJob, FallBack, BeginAttempt, LoseAttempt, OfferNodes, Drain,
-                            ReplaceStraggler, WithdrawNodes, RemoveHost, EndRun, Abandon, AskToStop,
-                            NoteInput, NoteUnattached, NoteBuild, ShunHosts, NoteChange, NoteMove, HoldBlock,
-                            OrderRestore, ConcludeRestore, CloseBlock, ReopenBlock, Commit, OrderLoneRestore,
-                            Rewound, AcceptLoss, PinCheckpoint, PinForArchive, Unpin, FenceLoader, BeginLoad,
-                            CancelLoad, NoteNames, UndoLoad, ReserveBlock, NoteMemoryCheckpoint> {
+struct Event
+    : std::variant<BeginRun, BeginJob, FallBack, BeginAttempt, LoseAttempt, OfferNodes, Drain,
+                   ReplaceStraggler, WithdrawNodes, RemoveHost, EndRun, Abandon, AskToStop, NoteInput,
+                   NoteUnattached, NoteBuild, ShunHosts, NoteChange, NoteMove, NoteKeeping, HoldBlock,
+                   OrderRestore, ConcludeRestore, CloseBlock, ReopenBlock, Commit, OrderLoneRestore, Rewound,
+                   AcceptLoss, PinCheckpoint, PinForArchive, Unpin, FenceLoader, BeginLoad, CancelLoad,
+                   NoteNames, UndoLoad, ReserveBlock, NoteMemoryCheckpoint> {
   using variant::variant;
 };
 

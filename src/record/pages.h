@@ -22,5 +22,7 @@ inline constexpr std::uint64_t first_further_roll_page = 448;
 inline constexpr std::uint16_t block_as_left_offset = 16;
 /// Likewise. See client/reserve/name_refusals.h.
 inline constexpr std::uint16_t name_refusals_offset = 1024;
+/// In `archive_task_page`, after the task. See job/archived_steps.h.
+inline constexpr std::uint16_t archived_steps_offset = 1024;
 
 }  // namespace fdsm::job

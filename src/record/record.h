@@ -241,6 +241,8 @@ struct JobRecord {
   /// It has tiled a plain array, or moved tiles in place. Its next attempt may use that array before its
   /// restore.
   bool moved_cells = false;
+  /// It has kept a file, which only a checkpoint can leave to the user. So a loss is no clean stop for it.
+  bool keeps_files = false;
   Cadence cadence;
   /// Drawn when work begins on an empty block, and kept wherever it goes on. An archive serves one.
   std::uint64_t lineage = 0;

@@ -92,6 +92,7 @@ std::vector<Event> events_for(const World& world) {
                             NoteInput{r.attempt},
                             NoteChange{r.attempt},
                             NoteMove{},
+                            NoteKeeping{},
                             NoteUnattached{r.attempt},
                             NoteBuild{r.attempt, {}, {1}},
                             ShunHosts{r.attempt},

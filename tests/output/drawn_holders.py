@@ -1,5 +1,6 @@
-"""Draws a program that holds its output in many ways. Each write adds to what it finds, so a missed restore shows.
+"""Draws a program that holds its output in many ways.
 
+Each write adds to what it finds, so a missed restore shows.
 As a script, `drawn_holders.py SEED` is one rank of it. It is run in a folder beside done/ and units.so.
 """
 
@@ -134,7 +135,8 @@ class Counts:
 
     @classmethod
     def read(cls, path):
-        return [f"step {step}" if step else "edit" for step, count in enumerate(cls.counts(path)) for _ in range(count)]
+        counts = enumerate(cls.counts(path))
+        return [f"step {step}" if step else "edit" for step, count in counts for _ in range(count)]
 
     @classmethod
     def edit(cls, path, _):
@@ -266,7 +268,8 @@ class Output:
         file.path.parent.mkdir(exist_ok=True)
 
     def keep(self):
-        self.block.keep_file(self.file.path) if self.file.is_single else self.block.keep_files(self.file.prefix)
+        file = self.file
+        self.block.keep_file(file.path) if file.is_single else self.block.keep_files(file.prefix)
         self.is_kept = True
 
     def open(self, mode=None):

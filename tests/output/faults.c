@@ -37,7 +37,7 @@ int fsync(int descriptor) {
   if (*name == '/') return 0;
   snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
   snprintf(draft, sizeof draft, "%s.%d", name, getpid());
-  const int from = open(link, O_RDONLY), to = creat(draft, 0600);
+  const int from = open(link, O_RDONLY), to = (int)syscall(SYS_creat, draft, 0600);
   syscall(SYS_sendfile, to, from, NULL, 1 << 30);
   syscall(SYS_rename, draft, name);
   close(from), close(to);
@@ -50,7 +50,7 @@ static int sync_file(const char* path, const struct stat* file, int kind) {
   return descriptor >= 0 && (fsync(descriptor) || close(descriptor));
 }
 int syncfs(int descriptor) {
-  return (void)descriptor, close(creat("../system-synced", 0600)), ftw(".", sync_file, 9);
+  return (void)descriptor, close((int)syscall(SYS_creat, "../system-synced", 0600)), ftw(".", sync_file, 9);
 }
 #endif
 

@@ -1,4 +1,4 @@
-"""Whatever holds a kept file, it has each step once after kills, rollbacks and stops, and all that a user adds.
+"""Whatever holds a kept file, it has each step and each user's edit once after kills, rollbacks and stops.
 
 SEEDS=1-500 chooses other drawn programs.
 """
@@ -25,7 +25,8 @@ class Drawn(ModelTest):
     def check(self, plan, step, edits, story):
         """With plain tools. `edits` has the steps after which each file was edited."""
         for file in plan.files:
-            entries = sorted([(made, 0) for made in file.steps if made <= step] + [(at, 1) for at in edits[file.path]])
+            made = [(at, False) for at in file.steps if at <= step]
+            entries = sorted(made + [(at, True) for at in edits[file.path]])
             wanted = ["edit" if is_edit else f"step {at}" for at, is_edit in entries]
             wanted.sort(key=lambda entry: file.holder.is_text or entry != "edit")
             has_twin = file.twin.suffix and (file.linked_at or step + 1) <= step
@@ -37,7 +38,8 @@ class Drawn(ModelTest):
         shutil.rmtree(self.top, ignore_errors=True)
         (self.top / "done").mkdir(parents=True), work.mkdir(), shutil.copy(self.folder / "units.so", self.top)
         rank = "env", f"FDSM_COMMAND={FDSM}", sys.executable, "-B", HERE / "drawn_holders.py", seed
-        launcher = self.launcher("--continue", "--no-bind", "--max-restarts", 9, ranks=plan.ranks, folder="../c")
+        options = "--continue", "--no-bind", "--max-restarts", 9
+        launcher = self.launcher(*options, ranks=plan.ranks, folder="../c")
         story, edits = f"SEEDS={seed}-{seed}: {plan}\n", {file.path: [] for file in plan.files}
         while True:
             status, output = attempt(*launcher, *rank, cwd=work)

@@ -60,7 +60,7 @@ class InPlace(ModelTest):
         self.assertEqual(len(list(self.folder.glob(".out.fdsm-undone/*/out"))), 1)
         self.assertLess(sum(path.stat().st_blocks * 512 for path in self.folder.glob(".out*/**/*")), 1 << 20)
 
-    def test_an_input_that_is_linked_under_the_prefix_is_never_written_and_two_names_come_back_as_one_file(self):
+    def test_a_linked_input_is_never_written_and_two_names_come_back_as_one_file(self):
         self.job(python("""
             append("first", "first"), append("second", "second input")
             block.keep_files("out"), block.restore()
@@ -71,7 +71,7 @@ class InPlace(ModelTest):
                 assert held.read() == "first"
             append("out.a", " and more")
             """))
-        self.assertEqual([self.text(name) for name in ("second", "out.b")], ["second input", "saved and more"])
+        self.assertEqual((self.text("second"), self.text("out.b")), ("second input", "saved and more"))
 
     def records(self):
         code = "import netCDF4; print(netCDF4.Dataset('out.nc')['step'][:].tolist())"

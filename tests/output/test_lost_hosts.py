@@ -101,7 +101,8 @@ class LostHosts(ModelTest, HostsTest):
 
     def test_hosts_that_each_write_a_log_of_their_own_under_one_prefix_go_on(self):
         status, output = self.across_hosts(self.on(NFS, """
-            block.keep_files("log"), count_to_six(block.restore(), lambda step: append(f"log-{block.rank}", step))
+            block.keep_files("log")
+            count_to_six(block.restore(), lambda step: append(f"log-{block.rank}", step))
             """))
         self.assertEqual(status, 0, output)
         self.assertEqual([self.text(f"log-{rank}") for rank in range(3)], ["123456"] * 3)

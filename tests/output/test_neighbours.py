@@ -1,5 +1,6 @@
 """No job undoes the output of another, though its prefix covers that."""
 
+import contextlib
 import unittest
 
 from models import ModelTest, python
@@ -22,17 +23,21 @@ NARROW = ("keep_files", "out/member10"), ("keep_file", "out/member10.log")
 
 
 class Neighbours(ModelTest):
+    @contextlib.contextmanager
+    def waiting(self, *member, **where):
+        with Background(*self.launcher(**where), *MEMBER, *member, "waits", cwd=self.folder) as job:
+            job.await_line("at its end")
+            yield
+
     def test_of_two_running_jobs_whose_files_overlap_the_later_is_refused(self):
         pairs = list(zip(WIDE, NARROW * 2))
         for number, (first, later) in enumerate(pairs + [pair[::-1] for pair in pairs[:2]]):
-            with Background(*self.launcher(folder=f"c{number}"), *MEMBER, *first, "waits", cwd=self.folder) as job:
-                job.await_line("at its end")
+            with self.waiting(*first, folder=f"c{number}"):
                 output = self.job((*MEMBER, *later, ""), "--fresh", folder="later", status=1)
                 self.assertIn("is kept by another job that is running", output)
 
     def test_jobs_whose_names_only_begin_alike_run_together(self):
-        with Background(*self.launcher(), *MEMBER, "keep_files", "out/member10", "waits", cwd=self.folder) as job:
-            job.await_line("at its end")
+        with self.waiting("keep_files", "out/member10"):
             self.job((*MEMBER, "keep_files", "out/member11", ""), folder="other")
             self.job((*MEMBER, "keep_file", "out/member1", ""), folder="third")
 

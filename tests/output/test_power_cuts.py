@@ -1,4 +1,4 @@
-"""What a rank has written before a checkpoint or its end outlasts a power cut, kept or not. faults.c plays the disk."""
+"""What a rank has written before a checkpoint or its end outlasts a power cut, kept or not."""
 
 import shutil
 import unittest
@@ -9,7 +9,7 @@ from user import attempt
 
 WAYS = {
     "closed": "append(f'closed-{step}', 'text')",
-    "renamed": "draft, name = tempfile.mkstemp(dir='.'); os.write(draft, b'text'), os.rename(name, f'renamed-{step}')",
+    "renamed": "a, b = tempfile.mkstemp(dir='.'); os.write(a, b'text'), os.rename(b, f'renamed-{step}')",
     "command": "os.system(f'printf text > command-{step}')",
 }
 
@@ -22,7 +22,8 @@ class PowerCuts(test_drawn.Plays):
         for name in "work", "synced":
             (self.top / name).mkdir(parents=True)
         rank = "env", f"LD_PRELOAD={self.faults}", "PYTHONDONTWRITEBYTECODE=1", *python(code)
-        ended, output = attempt(*self.launcher("--max-restarts", 0, folder="../c"), *rank, cwd=self.top / "work")
+        launcher = self.launcher("--max-restarts", 0, folder="../c")
+        ended, output = attempt(*launcher, *rank, cwd=self.top / "work")
         self.assertEqual(ended, status, output)
         self.cut_power()
         return {path.name: path.read_bytes() for path in (self.top / "work").glob("[a-z]*")}
@@ -49,7 +50,8 @@ class PowerCuts(test_drawn.Plays):
             cells = libc.mmap(None, 4, 3, 1, mapped, None); os.close(mapped)
             block.checkpoint(1), block.checkpoint(2)
             os.write(removed, b"text"), os.close(removed), os.unlink("c"), block.checkpoint(3)
-            os.write(held, b"text"), os.write(closed, b"text"), os.close(closed), ctypes.memmove(cells, b"text", 4)
+            os.write(held, b"text"), os.write(closed, b"text"), os.close(closed)
+            ctypes.memmove(cells, b"text", 4)
             block.checkpoint(4), os.kill(os.getpid(), 9)
             """, 137)
         self.assertEqual(files, dict.fromkeys("abde", b"text"))

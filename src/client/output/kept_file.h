@@ -7,12 +7,12 @@ namespace fdsm {
 
 class KeptFile : public Kept {
  public:
-  /// Changes nothing. The file need not exist yet.
-  [[nodiscard]] static arrays::Checked<std::unique_ptr<Kept>> at(const char* path);
+  /// Changes nothing. The file need not exist yet. `name` is as the program has given it.
+  [[nodiscard]] static arrays::Checked<std::unique_ptr<Kept>> at(const char* path, std::string name);
 
   arrays::Checked<void> begin_attempt(Attachment& self, const job::JobRecord& job) override;
   arrays::Checked<void> put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job,
-                                 bool is_late) override;
+                                 Moment moment) override;
   arrays::Checked<void> take(Attachment& self, RankStore& store, std::uint64_t step) override;
 
  private:

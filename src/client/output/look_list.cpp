@@ -1,7 +1,5 @@
 #include "client/output/look_list.h"
 
-#include <charconv>
-
 #include "client/output/file_bytes.h"
 #include "system/environment.h"
 
@@ -10,21 +8,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// It names the work's archive, since a later run may not.
+/// It is there if the work has ever had an archive, since a later run may not name that. It has the last run
+/// that has found no list of the archive's steps.
 fs::path archive_note(const fs::path& folder, std::uint64_t work) {
   return folder / ("archive-" + std::to_string(work));
-}
-
-/// None if this host cannot tell.
-std::optional<std::vector<std::uint64_t>> steps_in(const std::string& archive) {
-  std::vector<std::uint64_t> steps;
-  std::error_code error;
-  for (fs::directory_iterator next{archive, error}; !error && next != end(next); next.increment(error)) {
-    const std::string name = next->path().filename();
-    if (name.starts_with("copy-"))
-      std::from_chars(&name[name.rfind('-') + 1], name.data() + name.size(), steps.emplace_back());
-  }
-  return error && error.value() != ENOENT ? std::nullopt : std::optional{steps};
 }
 
 }  // namespace
@@ -63,12 +50,17 @@ void LookList::note_restore(const Look& look) {
 }
 
 Result<std::set<FileCopies::ListId>> LookList::thin_out(const fs::path& folder, std::uint64_t work,
-                                                        std::uint64_t cluster, const job::JobRecord& job) {
-  std::string archive = read_own_file(archive_note(folder, work)).value_or("");
-  if (const std::string_view given = environment_variable("FDSM_ARCHIVE"); !given.empty() && given != archive)
-    FDSM_TRY(write_private_file(archive_note(folder, work), archive = given));
-  // After the job's record, so that a copy which is no longer pinned is there.
-  const auto archived = steps_in(archive);
+                                                        std::uint64_t cluster, const job::JobRecord& job,
+                                                        job::ArchivedSteps archived) {
+  const fs::path note = archive_note(folder, work);
+  const bool has_archive = is_own_file(note) || !environment_variable("FDSM_ARCHIVE").empty();
+  const std::string run = std::to_string(cluster) + " " + std::to_string(job.run);
+  if (archived.lineage != work) archived = {};
+  if (has_archive && (archived.lineage == 0 ? read_own_file(note) != run : !is_own_file(note))) {
+    // The archive may have any of those so far.
+    for (Look& look : looks) look.cluster = look.work == work ? 0 : look.cluster;
+    FDSM_TRY(write(folder).and_then([&] { return write_private_file(note, run); }));
+  }
 
   // A checkpoint at which no rank has kept the files has those of an earlier one.
   const auto last_up_to = [&](std::uint64_t Look::* field, std::uint64_t most) {
@@ -80,14 +72,16 @@ Result<std::set<FileCopies::ListId>> LookList::thin_out(const fs::path& folder, 
   const std::uint64_t saved = last_up_to(&Look::checkpoint, job.checkpoint);
   const std::uint64_t pinned = last_up_to(&Look::checkpoint, job.pinned.checkpoint);
   std::set<std::uint64_t> steps;
-  for (const std::uint64_t step : archived.value_or(std::vector<std::uint64_t>{}))
-    steps.insert(last_up_to(&Look::step, step));
+  for (const std::uint64_t step : archived.listed()) steps.insert(last_up_to(&Look::step, step));
   std::erase_if(looks, [&](const Look& look) {
     // The cluster has erased such a work.
     if (look.work != work) return look.cluster == cluster && !is_own_file(archive_note(folder, look.work));
     const bool is_in_cluster =
         look.checkpoint != 0 && (look.checkpoint >= saved || look.checkpoint == pinned);
-    return !is_in_cluster && archived && !steps.contains(look.step);
+    // Another cluster may have added copies since the list was made.
+    const bool may_be_unlisted =
+        archived.may_omit(look.step) || (has_archive && look.cluster != cluster && archived.run != job.run);
+    return !is_in_cluster && !may_be_unlisted && !steps.contains(look.step);
   });
   std::set<FileCopies::ListId> lists{head.last};
   for (const Look& look : looks) lists.insert(look.list);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/output/file_copies.h"
-#include "record/record.h"
+#include "job/archived_steps.h"
 
 namespace fdsm {
 
@@ -19,7 +19,7 @@ struct LookList {
   /// The stored form. Those follow the head, the earliest first.
   struct Look {
     std::uint64_t work = 0;
-    std::uint64_t cluster = 0;
+    std::uint64_t cluster = 0;     ///< Zero if it is from before the archive's writer had listed its steps.
     std::uint64_t checkpoint = 0;  ///< The next one when it was made. Zero if a restore has passed over it.
     std::uint64_t step = 0;
     FileCopies::ListId list = 0;
@@ -35,10 +35,11 @@ struct LookList {
   /// Its `checkpoint` is the one that has been restored.
   void note_restore(const Look& look);
   /// Keeps those of the job's last checkpoint, of a pinned one, of its archive's copies, and of other jobs.
-  /// Returns their lists.
+  /// Returns their lists. Read `archived` after `job`, so that a copy which is no longer pinned is there.
   [[nodiscard]] Result<std::set<FileCopies::ListId>> thin_out(const std::filesystem::path& folder,
                                                               std::uint64_t work, std::uint64_t cluster,
-                                                              const job::JobRecord& job);
+                                                              const job::JobRecord& job,
+                                                              job::ArchivedSteps archived);
 
   Head head;
   std::vector<Look> looks;

@@ -56,6 +56,10 @@ class Relauncher {
       if (!lost) return status;
       if ((stop_on_came_ || (ran && after->stop != job::Stop::none)) && (ran || begun) &&
           after->can_restart() && after->has_checkpoint) {
+        if (after->keeps_files) {
+          say("the job has failed before its stop, so leave its kept files alone until --continue");
+          return status;
+        }
         say("the job has stopped at step {}, which is saved", after->step);
         return job::stopped_status;
       }

@@ -1,0 +1,92 @@
+#include "client/output/late_files.h"
+
+#include <ranges>
+
+#include "client/attachment.h"
+#include "client/output/flushing.h"
+#include "client/output/kept_file.h"
+#include "client/output/kept_prefix.h"
+#include "system/hidden_files.h"
+
+namespace fdsm {
+
+namespace fs = std::filesystem;
+
+// The stored form has three texts for each, and a zero after each text: a plus if it is in use, the label and
+// the name.
+bool LateFiles::find(Attachment& self) {
+  if (!self.place->in_job || !path_.empty()) return !entries_.empty();
+  const auto job = Kept::read_job(self);
+  std::error_code missing;
+  const fs::path folder = fs::current_path(missing);
+  if (!job || missing) return false;
+  work_ = Kept::work_of(self, *job);
+  path_ = folder / (".fdsm-late-" + std::to_string(work_) + "-" + std::to_string(self.place->rank));
+  std::vector<std::string> texts;
+  const std::string all = read_own_file(path_).value_or("");
+  for (const auto text : std::views::split(all, '\0')) texts.emplace_back(text.begin(), text.end());
+  for (std::size_t at = 0; at + 3 < texts.size(); at += 3)
+    entries_.push_back({texts[at] == "+", texts[at + 1], texts[at + 2]});
+  return !entries_.empty();
+}
+
+Result<> LateFiles::write() const {
+  std::string all;
+  for (const auto& [is_in_use, label, name] : entries_)
+    all.append(is_in_use ? "+" : "")
+        .append(1, '\0')
+        .append(label)
+        .append(1, '\0')
+        .append(name)
+        .append(1, '\0');
+  return write_private_file(path_, all);
+}
+
+arrays::Checked<void> LateFiles::add(const Kept& file) {
+  // A working folder need not be writable.
+  if (path_.empty() || ::access(path_.parent_path().c_str(), W_OK) != 0) return {};
+  std::string label = file.label();
+  if (const std::string folder = path_.parent_path() / ""; label.starts_with(folder))
+    label.erase(0, folder.size());
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.label == label; });
+  entries_.push_back({true, label, file.name()});
+  return or_refusal(write());
+}
+
+std::unique_ptr<Kept> LateFiles::idle(const Entry& entry, Files kept) const {
+  std::string path = path_.parent_path() / entry.label;
+  const bool is_prefix = path.ends_with('*') && entry.name.ends_with('*') &&
+                         read_note(anchor_of_prefix(path.substr(0, path.size() - 1))).has_value();
+  if (is_prefix) path.pop_back();
+  const fs::path anchor = is_prefix ? anchor_of_prefix(path) : fs::path{path};
+  const bool is_kept = std::ranges::any_of(kept, [&](const auto& file) { return file->covers(path); });
+  if (is_kept || read_note(anchor).value_or(FileNote{}).work != work_) return nullptr;
+  auto file = is_prefix ? KeptPrefix::at(path.c_str(), entry.name) : KeptFile::at(path.c_str(), entry.name);
+  return file ? std::move(*file) : nullptr;
+}
+
+void LateFiles::put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job, Files kept) {
+  bool has_changed = false;
+  for (Entry& entry : entries_) {
+    const auto file = entry.is_in_use ? idle(entry, kept) : nullptr;
+    if (file == nullptr) continue;
+    entry.is_in_use = !file->is_left(self, job) &&
+                      !(flushing::flush_streams() && file->put_back(self, reserve, job, Kept::Moment::idle));
+    has_changed |= !entry.is_in_use;
+  }
+  if (has_changed) std::ignore = write();
+}
+
+void LateFiles::take_if_last(Attachment& self, RankStore& store, std::uint64_t step, Files kept) {
+  const auto is_idle = [](const Entry& entry) { return !entry.is_in_use; };
+  if (std::ranges::none_of(entries_, is_idle)) return;
+  const auto job = Kept::read_job(self);
+  if (!job || job->stop == job::Stop::none) return;
+  for (const Entry& entry : entries_ | std::views::filter(is_idle)) {
+    const auto file = idle(entry, kept);
+    if (file != nullptr && !file->is_left(self, *job) && store.make_room(std::array{file->wish()}))
+      std::ignore = file->take(self, store, step);
+  }
+}
+
+}  // namespace fdsm

@@ -1,0 +1,40 @@
+// The files that a rank has kept after its restore, as at their first use. A later attempt may not come to
+// that call before it stops, and a checkpoint may be from before it. So a hidden file in the working folder
+// lists them.
+#pragma once
+
+#include "client/output/kept.h"
+
+namespace fdsm {
+
+/// Only within a job. A refusal of an idle file is left to the call that keeps it.
+class LateFiles {
+ public:
+  using Files = std::span<const std::unique_ptr<Kept>>;
+
+  /// At a restore. False if the list is empty.
+  [[nodiscard]] bool find(Attachment& self);
+  /// Before the rank writes to it.
+  [[nodiscard]] arrays::Checked<void> add(const Kept& file);
+  /// Those that are not among `kept`, and that the rank may have written to since the checkpoint.
+  void put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job, Files kept);
+  /// For the checkpoint of a stop, which leaves these to the user too.
+  void take_if_last(Attachment& self, RankStore& store, std::uint64_t step, Files kept);
+
+ private:
+  struct Entry {
+    bool is_in_use = false;  ///< It has been kept since it was last put back.
+    std::string label;       ///< As Kept::label(), from the list's folder if it lies in that.
+    std::string name;        ///< As the program gave it.
+  };
+
+  [[nodiscard]] Result<> write() const;
+  /// Null unless it is still this work's, and only this list has it.
+  [[nodiscard]] std::unique_ptr<Kept> idle(const Entry& entry, Files kept) const;
+
+  std::filesystem::path path_;
+  std::uint64_t work_ = 0;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace fdsm
