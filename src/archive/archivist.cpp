@@ -72,7 +72,7 @@ bool Archivist::take_lock(Connection& connection) const {
 
 void Archivist::remove_old_copies(Phase phase, Duration spare_time) {
   const Time due = boot_time() + std::max(spare_time, std::min(terms_.patience, least_time_to_prune));
-  copier_.remove_old_copies([&] {
+  copier_.remove_old_copies(line_, [&] {
     return phase_ == phase &&
            boot_time() < std::min(due, phase == Phase::running ? stop_overdue_.load() : never);
   });

@@ -38,12 +38,17 @@ class Copier::Try {
     return read_record().and_then([this] { return hold_claim(); });
   }
 
+  Result<> tell_remaining_steps() {
+    return read_record().and_then([this] { return tell_steps({}); });
+  }
+
   Result<> run() {
     FDSM_TRY(claim());
     const Result<bool> held = is_there_already();
     if (!held || *held) return held.map([](bool) {});
-    Result<> made =
-        pin().and_then([this] { return tell_steps(); }).and_then([this] { return write_draft(); });
+    Result<> made = pin().and_then([this] { return tell_steps({record_.step}); }).and_then([this] {
+      return write_draft();
+    });
     release();
     made = made.and_then([this] { return publish(); });
     // A full file system gets its room back.
@@ -158,8 +163,8 @@ class Copier::Try {
     return {};
   }
 
-  /// With the pinned one, since ranks keep their files for that only while it is pinned.
-  Result<> tell_steps() {
+  /// With `steps`, which is the pinned one if it is about to be copied.
+  Result<> tell_steps(std::vector<std::uint64_t> steps) {
     const auto known = in_cluster([this] { return job::read_archived_steps(connection_, timeout_); });
     FDSM_TRY(known);
     const auto copies = on_disk([claim = copier_.claim_, archive = post_.archive] {
@@ -168,7 +173,6 @@ class Copier::Try {
       return !found || claim->held() ? found : fail(archive.string() + " has gone, or has another writer");
     });
     FDSM_TRY(copies);
-    std::vector<std::uint64_t> steps{record_.step};
     std::ranges::transform(*copies, std::back_inserter(steps), &Copy::step);
     return in_cluster(
         [&] { return job::post_archived_steps(connection_, *known, record_, steps, timeout_); });
@@ -358,6 +362,14 @@ class Copier::Try {
 Result<> Copier::copy(Connection& connection, const job::JobRecord& record, Task::Kind kind,
                       const Patience& patience) {
   return Try{*this, connection, record, kind, patience}.run();
+}
+
+void Copier::remove_old_copies(Line& line, const std::function<bool()>& waits) {
+  Connection* const connection = pruner_.prune(claim_, known_, waits) ? line.get() : nullptr;
+  const Patience patience = [&](std::uint32_t) { return waits() ? until_hang_is_told : Duration{}; };
+  // Otherwise the next copy tells.
+  if (connection != nullptr)
+    (void)Try{*this, *connection, known_, Task::Kind::rest, patience}.tell_remaining_steps();
 }
 
 Result<> Copier::claim(Connection& connection, const Patience& patience) {

@@ -34,7 +34,8 @@ class Copier {
   /// Only claims the archive. The caller does as for copy().
   [[nodiscard]] Result<> claim(Connection& connection, const Patience& patience);
   [[nodiscard]] bool has_claimed() const { return claim_ != nullptr; }
-  void remove_old_copies(const std::function<bool()>& waits) { pruner_.prune(claim_, known_, waits); }
+  /// And then tells the ranks which are left. See Pruner.
+  void remove_old_copies(Line& line, const std::function<bool()>& waits);
 
  private:
   class Try;

@@ -76,14 +76,14 @@ Pruner::~Pruner() {
   if (pass_) pass_->called_off.request_stop();
 }
 
-void Pruner::prune(const std::shared_ptr<Claim>& claim, const job::JobRecord& record,
+bool Pruner::prune(const std::shared_ptr<Claim>& claim, const job::JobRecord& record,
                    const std::function<bool()>& waits) {
-  if (!claim || !await_pass(waits)) return;
-  pass_ = std::make_shared<Pass>();
+  if (!claim || !await_pass(waits)) return false;
+  const auto begun = pass_ = std::make_shared<Pass>();
   outcome_ = run_aside([pass = pass_, archive = post_.archive, claim, record, keep = keep_] {
     return pass->run(archive, *claim, record, keep);
   });
-  await_pass(waits);
+  return await_pass(waits) && begun->has_surplus;
 }
 
 bool Pruner::await_pass(const std::function<bool()>& waits) {

@@ -16,9 +16,9 @@ class Pruner {
 
   /// Of the copies that have led to the record's checkpoint, removes all that are older than the newest
   /// `keep` whole ones, and names the damaged. That goes on in the background once `waits` is false. It does
-  /// nothing with no claim, or if no pruning is due.
-  void prune(const std::shared_ptr<Claim>& claim, const job::JobRecord& record,
-             const std::function<bool()>& waits);
+  /// nothing with no claim, or if no pruning is due. True if it has just removed some, and is done.
+  [[nodiscard]] bool prune(const std::shared_ptr<Claim>& claim, const job::JobRecord& record,
+                           const std::function<bool()>& waits);
 
  private:
   struct Pass;

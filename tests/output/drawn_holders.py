@@ -166,6 +166,7 @@ class Database(Counts):
         self.base.execute("pragma synchronous = off")
 
     def add(self, step):
+        self.base.execute("pragma writable_schema = reset")  # A rollback may have emptied the file.
         self.base.execute("create table if not exists steps (step)")
         self.base.execute("insert into steps values (?)", [step])
 

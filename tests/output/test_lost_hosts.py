@@ -88,10 +88,13 @@ class LostHosts(ModelTest, HostsTest):
             try:
                 block.checkpoint(2)
             except fdsm.Invalid as refusal:
-                os.write(1, f"{refusal}\\n".encode())
+                append(f"refusal-{block.rank}", str(refusal))
+            block.barrier()
             """))
-        self.assertEqual(status, 0, output)
-        self.assertGreaterEqual(output.count("/log is kept by rank 0 on another host"), 2, output)
+        self.assertEqual(status, 1, output)
+        self.assertIn("no checkpoint was taken", self.text("refusal-0"))
+        for rank in 1, 2:
+            self.assertIn("/log is kept by rank 0 on another host", self.text(f"refusal-{rank}"))
 
     def test_nor_should_they_append_to_it_after_the_last_checkpoint(self):
         code = "block.keep_files('log'), block.restore(), block.checkpoint(1), append('log', 'summary')"
