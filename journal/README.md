@@ -150,6 +150,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Output files when a host is lost, or hosts share one](output-of-lost-hosts.md) | current |
 | [Rehearsals](rehearsal.md) | current |
 | [Kept files: record what they were, and never what was done to them](kept-prefixes.md) | current |
+| [A restore writes into the file, and a checkpoint syncs file systems](restoring-in-place.md) | current |
 
 ## Arrays and dumps
 
