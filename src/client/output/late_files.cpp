@@ -69,7 +69,7 @@ void LateFiles::put_back(Attachment& self, Reserve& reserve, const job::JobRecor
   bool has_changed = false;
   for (Entry& entry : entries_) {
     const auto file = entry.is_in_use ? idle(entry, kept) : nullptr;
-    if (file == nullptr) continue;
+    if (file == nullptr || !file->check_unopened()) continue;
     entry.is_in_use = !file->is_left(self, job) &&
                       !(flushing::flush_streams() && file->put_back(self, reserve, job, Kept::Moment::idle));
     has_changed |= !entry.is_in_use;

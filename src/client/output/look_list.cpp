@@ -79,8 +79,9 @@ Result<std::set<FileCopies::ListId>> LookList::thin_out(const fs::path& folder, 
     const bool is_in_cluster =
         look.checkpoint != 0 && (look.checkpoint >= saved || look.checkpoint == pinned);
     // Another cluster may have added copies since the list was made.
-    const bool may_be_unlisted =
-        archived.may_omit(look.step) || (has_archive && look.cluster != cluster && archived.run != job.run);
+    const bool is_foreign = look.cluster != cluster && archived.run != job.run;
+    const bool may_be_unlisted = archived.may_omit(look.step) ||
+                                 (has_archive && (look.cluster == 0 ? archived.lineage == 0 : is_foreign));
     return !is_in_cluster && !may_be_unlisted && !steps.contains(look.step);
   });
   std::set<FileCopies::ListId> lists{head.last};

@@ -145,8 +145,8 @@ Result<> recall_displaced(const KeptPath& kept, std::span<const Holder> holders,
     const bool is_taken = inode_of(holder.path) != 0;
     const auto aside = find_aside(kept, holder);
     // Another name may be that of an input, which was linked here.
-    if (aside &&
-        (is_taken ? may_replace && may_replace(holder) : fs::hard_link_count(*aside, ignored) == 1)) {
+    if (aside && (is_taken ? may_replace && may_replace(holder)
+                           : fs::hard_link_count(*aside, ignored) == 1 || fs::is_empty(*aside, ignored))) {
       FDSM_TRY(recall(*aside, holder.path, is_taken, is_mapped));
     } else if (holder.kind == Holder::Kind::own_descriptor) {
       FDSM_TRY(reopener.reopen(holder));
