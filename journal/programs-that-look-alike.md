@@ -19,6 +19,16 @@ The library sees a program's calls, and the address and bytes of each protected 
 Two rules that need no guess were weighed against those pairs. *Hand a value out once for each rank and attempt* gives the second pair's first program a wrong answer.
 *Fail a job that leaves a saved value unclaimed* refuses the fourth pair's, and any run that does not reach one of its routines.
 
+Three more have their pairs in `tests/client`.
+
+| known issue | follows the manual | gets a wrong answer | why no rule serves both |
+| --- | --- | --- | --- |
+| `omp-critical` | Each rank adds to its own word of a page, and waits inside for the other | Both add to one word | The calls and pages are the same. A lock for the job hangs the first, and a refusal at a fault ends it |
+| `emulated-atomics` | Stores to the block, then adds to a private sum | Stores there, then adds to the block | The calls have no argument, and the page is writable in both. Only protecting every page at every use tells them apart, at 35 to 53 ms |
+| `pinned-buffer` | Registers private memory with a GPU, by an address from before the library was loaded | Registers the block by it | The library sees neither call. To refuse any GPU that is already in use ends the first |
+
+A static MPI is unseen in the same way. `--wrap` could reach it, and was not built: it takes some 500 flags in every program's link, and a static library of stand-ins.
+
 ## Hangs that stay
 
 In `section-awaits-checkpoint`, a rank's child holds a lock and polls for a file. In one run a third party made the file after 50 s, and the job finished, as is promised for a long section.

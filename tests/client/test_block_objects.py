@@ -241,12 +241,23 @@ class BlockObjects(UserTest):
         with known_issue("emulated-atomics"):
             self.assertTrue(is_refused)
 
+    def test_its_sound_twin_makes_the_same_calls_and_stores_to_the_same_page(self):
+        twin = LATER.replace("* sum)", "* volatile sum)").replace("add(block)", "add(&own)")
+        program = c_program(self.folder, twin, "-fopenmp", "-O0")
+        run(FDSM, "run", "-n", 1, "--size", "16M", "--", program, 2, 1, cwd=self.folder)
+
     def test_a_critical_section_excludes_other_ranks(self):
         section = '#define ENTER _Pragma("omp critical")\n#define LEAVE\n'
         output = self.job(f"{section}#define NAPS 3000{CRITICAL}", ranks=2)
         self.assertRegex(output, "sum [12]")
         with known_issue("omp-critical"):
             self.assertIn("sum 2", output)
+
+    def test_its_sound_twin_needs_the_ranks_not_to_exclude_each_other(self):
+        """The same calls and pages, but a sum for each rank. Each must be inside before the other leaves."""
+        section = '#define ENTER _Pragma("omp critical")\n#define LEAVE CHECK(state->came[!fdsm_rank(dsm)])\n'
+        own_sums = CRITICAL.replace("state->sum", "state->sum[fdsm_rank(dsm)]").replace("sum; }", "sum[2]; }")
+        self.assertEqual(self.job(f"{section}#define NAPS 3000{own_sums}", ranks=2).count("sum 1"), 2)
 
     def test_a_lock_in_the_block_does(self):
         lock = "#define ENTER omp_set_lock(&state->lock);\n#define LEAVE omp_unset_lock(&state->lock)\n"

@@ -1,6 +1,9 @@
 """A GPU's driver is not let pin the block. The driver is a mock, which counts what it is given."""
 
+import sys
+
 from c_program import c_program
+from known_issue import known_issue
 from user import FDSM, UserTest, cluster, python_on, run
 
 DRIVER = r"""
@@ -90,6 +93,19 @@ class Gpus(UserTest):
 
     def test_one_that_it_is_linked_with(self):
         self.expect_refusals("-DLINKED", self.driver)
+
+    def test_one_whose_function_was_found_before_the_library_was_loaded(self):
+        """The library sees neither call, so it cannot refuse the second and allow the first."""
+        code = f"""if True:
+            import ctypes, sys
+            register = ctypes.CDLL({str(self.driver)!r}).cuMemHostRegister_v2
+            import fdsm, numpy
+            arrays = numpy.zeros(512), fdsm.attach().array("cells", (512,))
+            print("codes", *(register(ctypes.c_void_p(array.ctypes.data), 4096, 7) for array in arrays))"""
+        output = run(FDSM, "run", "-n", 1, "--size", "16M", "--", sys.executable, "-c", code)
+        self.assertIn("codes 0 ", output)
+        with known_issue("pinned-buffer"):
+            self.assertIn("codes 0 801", output)
 
     def test_one_that_python_loads_before_or_after_it_maps(self):
         load = f"driver = ctypes.CDLL({str(self.driver)!r})"

@@ -5,8 +5,9 @@ import shutil
 import textwrap
 import unittest
 
+from known_issue import known_issue
 from models import ModelTest
-from user import BUILD, SOURCE, run
+from user import BUILD, FDSM, SOURCE, attempt, run
 
 FLANGS = (shutil.which(f"flang-{version}") for version in range(30, 19, -1))
 COMPILER = os.environ.get("FDSM_OTHER_FC") or next(filter(None, FLANGS), None)
@@ -14,6 +15,11 @@ BINDING = SOURCE / "bindings" / "fortran"
 
 
 class OtherCompilers(ModelTest):
+    def compile(self):
+        run(COMPILER, "-w", f"-I{BINDING}/runtimes/other", BINDING / "fdsm_c.f90", BINDING / "fdsm.f90",
+            "model.f90", "-o", "model", f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib", "-lfdsm",
+            cwd=self.folder)
+
     def test_the_bindings_flush_comes_last_is_told_of_the_files_and_can_refuse_a_checkpoint(self):
         self.job(self.build("model.c", """
             static int pending, fails, is_told;
@@ -77,12 +83,43 @@ class OtherCompilers(ModelTest):
               call dsm%detach()
             end program
             """))
-        run(COMPILER, "-w", f"-I{BINDING}/runtimes/other", BINDING / "fdsm_c.f90", BINDING / "fdsm.f90",
-            "model.f90", "-o", "model", f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib", "-lfdsm",
-            cwd=self.folder)
+        self.compile()
         self.assertEqual(self.job(["./model"]).count("printed"), 6)
         for name in "early", "late", "loose", "high":
             self.assertEqual(self.text(name), "1\n2\n3\n4\n5\n6\n", name)
+
+    @unittest.skipUnless(COMPILER, "it needs flang 20 or later")
+    def test_a_row_that_spans_a_checkpoint_is_right_or_refused_and_whole_rows_are_right(self):
+        (self.folder / "model.f90").write_text(textwrap.dedent("""
+            use fdsm
+            type(fdsm_block) :: dsm
+            integer(8) :: step
+            call dsm%attach(); call dsm%restore(step)
+            open (10, file='table', status='replace', action='write')
+            open (11, file='stream', status='replace', access='stream', form='formatted')
+            open (12, file='cells', status='replace', access='direct', form='formatted', recl=3)
+            open (13, file='bytes', status='replace', access='stream')
+            open (14, file='model.f90', position='append')
+            open (15, file='unused')
+            do step = 1, 28
+              write (10, '(i3)', advance='no') step
+              if (mod(step, 7_8) == 0) write (10, '(a)') ''
+              write (11, '(i3)') step; write (12, '(i3)', rec=step) step; write (13) step
+              if (mod(step, 7_8 + 3 * command_argument_count()) == 0) call dsm%checkpoint(step)
+            end do
+            call dsm%detach()
+            end
+            """))
+        self.compile()
+        for arguments in (), ("within",):
+            command = FDSM, "run", "-n", 1, "--size", "16M", "--", "./model", *arguments
+            status, output = attempt(*command, cwd=self.folder)
+            if status != 0 and arguments:
+                self.assertIn("unit 10 has an unfinished record", output)
+            else:
+                self.assertEqual((status, self.text("table").split()), (0, [*map(str, range(1, 29))]), output)
+        with known_issue("flang-unfinished-record"):
+            self.assertEqual(status, 0)
 
 
 if __name__ == "__main__":
