@@ -24,7 +24,7 @@ Requests that are complete from the start share one handle, so those are deliver
 | --- | --- |
 | A window | Refused. Other ranks reach it at any time, so no copy can stand for it. It did work where MPI uses `process_vm_writev`, but a program cannot tell which transport it will get |
 | `MPI_Get`, and the calls that fetch | Delivered by the fence, unlock or flush that covers their target. One with a request is flushed at once, since a wait and a flush may each complete it |
-| Reads of files, and `MPI_Isendrecv` | Their status need not tell how much has come. So the copy is loaded first, and stored whole |
+| Reads of files, and `MPI_Isendrecv` | Their status need not tell how much has come. See [what is stored](bugs/library/mpi-stores-what-it-has-not-received.md) |
 | Neighbourhood collectives | The parts of missing neighbours are left out, since their places may lie outside the array |
 | Persistent collectives | The copy is loaded at each start |
 | Partitions | None has arrived until all have. Delivering one by one would need a state for each |
@@ -34,7 +34,7 @@ Another seed on MPICH showed that a long broadcast also receives into its root's
 A wrong guess: every new request was asked for its status at once, to find those that share a handle. On MPICH 5.0 that broke a later `MPI_Test` of a file's request, in three runs of four, so files' requests are not asked.
 
 The test draws counts and datatypes for each call and each kind of wait, and compares the block with ordinary memory. Its own `process_vm_readv` stands for the device, and fails if it is given the block.
-It runs on Open MPI 4.1, and passed by hand on MPICH 5.0 with six seeds. Only that run reaches the large counts, `MPI_Isendrecv` and partitions. No real XPMEM, KNEM or network card was at hand. The copy was not timed.
+It runs on Open MPI 4.1, and on MPICH 5.0 with both its ABIs. Only the latter reaches the large counts, `MPI_Isendrecv` and partitions. No real XPMEM, KNEM or network card was at hand.
 
 ## GPUs
 

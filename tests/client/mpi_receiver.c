@@ -348,7 +348,9 @@ static void receive(struct trial trial, int* to) {
     sent[cell] = cell * ranks + rank;
     to[cell] = -cell - rank * cells;
   }
-  MPI_Datatype type = element(trial.has_gaps);
+  // The library treats predefined elements of eight bytes in a way of their own.
+  const int is_predefined = !trial.has_gaps && trial.call >= 15 && trial.call < 30 && trial.way < 4;
+  MPI_Datatype type = is_predefined ? MPI_INT64_T : element(trial.has_gaps);
   MPI_Request request = MPI_REQUEST_NULL;
   if (trial.call < 9) receive_message(trial, to, &type, &request);
   reduce(trial, to, &request);
@@ -371,7 +373,7 @@ static void receive(struct trial trial, int* to) {
   to[0] ^= 1;
   MPI_Wait(&request, MPI_STATUS_IGNORE);
   if (request != MPI_REQUEST_NULL) MPI_Request_free(&request);
-  if (trial.call >= 9) MPI_Type_free(&type);
+  if (trial.call >= 9 && !is_predefined) MPI_Type_free(&type);
 }
 
 // The gaps of the datatype, and what the message leaves unfilled, are stored to while it is under way.
@@ -414,6 +416,40 @@ static void leave_what_a_scatter_does_not_fill(void) {
   block[0] = block[1] = 99;
   MPI_Scatterv(all, counts, places, MPI_INT, block, 2, MPI_INT, 0, MPI_COMM_WORLD);
   CHECK(block[0] == all[places[rank]] && block[1] == (rank == 0 ? 2 : 99));
+}
+
+// The root stores to the buffer of rank 1, which is receiving there, and then sends what that held before.
+static void receive_after_a_store(MPI_Datatype type, int last) {
+  int* const to = block + (ptrdiff_t)(1 - rank) * cells;
+  const int message[4] = {1, 2, 3, last};
+  MPI_Request request = MPI_REQUEST_NULL;
+  int bytes = 0;
+  MPI_Type_size(type, &bytes);
+  if (rank == 1) memcpy(to, (int[]){1, 2, 3, 4}, sizeof message);
+  if (rank != 0) MPI_Ibcast(block, (int)sizeof message / bytes, type, 0, MPI_COMM_WORLD, &request);
+  if (rank == 1) MPI_Send(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD);
+  if (rank == 0) {
+    MPI_Recv(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    memset(to, -1, sizeof message);
+    MPI_Ibcast((void*)message, (int)sizeof message / bytes, type, 0, MPI_COMM_WORLD, &request);
+  }
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  CHECK(rank == 0 || memcmp(block, message, sizeof message) == 0);
+}
+
+// The cell that a scatter does not fill is stored to while that is under way.
+static void leave_a_store_beyond_a_scatter(void) {
+  double* const to = (double*)block;
+  const int counts[ranks] = {1, 1, 1};
+  const int places[ranks] = {0, 1, 2};
+  const double all[ranks] = {1, 2, 3};
+  MPI_Request request = MPI_REQUEST_NULL;
+  to[0] = to[1] = 0;
+  MPI_Iscatterv(all, counts, places, MPI_DOUBLE, to, 1 + (rank != 0), MPI_DOUBLE, 0, MPI_COMM_WORLD,
+                &request);
+  to[1] = 7;
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  CHECK(to[0] == all[rank] && to[1] == 7);
 }
 
 // One part lies below the block and one above, as static and mapped memory do in a program without PIE.
@@ -474,7 +510,7 @@ static void free_a_receive(void) {
 }
 // NOLINTEND(clang-analyzer-optin.mpi.MPI-Checker)
 
-// Its arguments are a node's socket, and the seed, "frees", "mixes" or "exposes".
+// Its arguments are a node's socket, and the seed, "frees", "mixes", "races" or "exposes".
 int main(int count, char** words) {
   fdsm_t* dsm = NULL;
   void* base = NULL;
@@ -484,6 +520,7 @@ int main(int count, char** words) {
   block = (int*)base + (ptrdiff_t)rank * cells;
   if (strcmp(words[2], "frees") == 0) free_a_receive();
   if (strcmp(words[2], "mixes") == 0) receive_on_the_stack_too();
+  if (strcmp(words[2], "races") == 0) receive_after_a_store(MPI_INT, 4);
   if (strcmp(words[2], "exposes") == 0) MPI_Win_create(block, 4, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
   prepare(words[1]);
   seed = strtoull(words[2], NULL, 10);
@@ -518,6 +555,9 @@ int main(int count, char** words) {
   leave_the_roots_part_alone(0);
   leave_the_roots_part_alone(1);
   leave_what_a_scatter_does_not_fill();
+  leave_a_store_beyond_a_scatter();
+  receive_after_a_store(MPI_DOUBLE, 4);
+  receive_after_a_store(MPI_INT, 5);
   receive_around_the_block();
   get_cells_one_by_one(plain);  // For what MPI itself takes.
   CHECK(get_cells_one_by_one(block) < 2L * gets);

@@ -30,6 +30,11 @@ class MpiReceives(UserTest):
         self.assertNotEqual(status, 0)
         self.assertIn("has freed the request", output)
 
+    def test_a_store_to_narrow_cells_that_seem_not_to_have_been_received_is_refused(self):
+        status, output = self.receive("races")
+        self.assertNotEqual(status, 0)
+        self.assertIn("stored to where MPI was receiving", output)
+
     def test_a_window_in_the_block_is_refused(self):
         status, output = self.receive("exposes")
         self.assertNotEqual(status, 0)

@@ -512,6 +512,23 @@ class Cxx(ScriptTest):
         preload = "env", f"LD_PRELOAD={self.folder}/libpool.so"
         run(*self.command(2), *preload, BUILD / "bin" / "test-moved", "whole")
 
+    def test_a_modules_own_delete_is_not_given_to_other_modules(self):
+        own = "#include <cstdlib>\nvoid operator delete(void*, std::size_t) noexcept { std::abort(); }"
+        other = 'extern "C" void use() { int* volatile cell = new int; delete cell; }'
+        for compiler, name, source in ("cc", "own", own), ("c++", "other", other):
+            (self.folder / f"{name}.cpp").write_text(source)
+            run(compiler, "-shared", "-fPIC", f"{name}.cpp", "-o", f"{name}.so", cwd=self.folder)
+        source = """#include <dlfcn.h>
+            int main(void) {
+              fdsm_t* dsm; long sum = 0;
+              CHECK(dlopen("./own.so", RTLD_LAZY));
+              void (*use)(void) = dlsym(dlopen("./other.so", RTLD_LAZY), "use");
+              CHECK(!fdsm_attach(0, &dsm) && !fdsm_protect(dsm, "sum", &sum, 8) && !fdsm_restore(dsm, 0));
+              use();
+              return fdsm_detach(dsm);
+            }"""
+        run(*self.command(1), c_program(self.folder, source), cwd=self.folder)
+
 
 class Fortran(ScriptTest):
     def test_moved_allocatables_and_wide_strings(self):

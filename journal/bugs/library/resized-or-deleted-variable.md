@@ -6,7 +6,7 @@
 
 **Cause.** The watch saw only `free`, and a `realloc` that moves.
 
-**Fix.** It also sees each form of `delete` and the sized frees. A `realloc` in place ends a variable that it cuts, or that began the allocation and does not end it now, as after `a = [a, x]`. Only malloc's own library can be asked for a size, so another's `delete` is seen only for a variable that begins its allocation.
+**Fix.** It also sees each form of `delete` and the sized frees. A `realloc` in place ends a variable that it cuts, or that began the allocation and does not end it now, as after `a = [a, x]`. Only a `delete` in the global scope counts: the first fix gave one module's own to the others, which crashed them. Only malloc's own library can be asked for a size, so another's `delete` is seen only for a variable that begins its allocation.
 
 **Test.** `private_state.moved`.
 

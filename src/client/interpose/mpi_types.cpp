@@ -25,6 +25,8 @@ TypeShape::TypeShape(const MpiLibrary& mpi, std::uintptr_t type) {
   mpi.type_true_extent({type, word(&first), word(&span)});
 }
 
+bool is_predefined(const MpiLibrary& mpi, std::uintptr_t type) { return Envelope{mpi, type}.types == 0; }
+
 bool may_touch_block(const MpiLibrary& mpi, std::uintptr_t address, std::int64_t count, std::uintptr_t type) {
   const TypeShape shape{mpi, type};
   if (count <= 0 || shape.size == 0 ||
@@ -52,8 +54,7 @@ bool may_touch_block(const MpiLibrary& mpi, std::uintptr_t address, std::int64_t
         may_touch_block(mpi, address + as_word(offsets[part]), counts[is_even ? 1 : part + 1], inner(part));
   }
   for (std::size_t part = 0; part < handles.size(); ++part) {
-    // Only a derived one is the caller's to free.
-    if (std::uintptr_t own = inner(part); Envelope{mpi, own}.types != 0) mpi.type_free({word(&own)});
+    if (std::uintptr_t own = inner(part); !is_predefined(mpi, own)) mpi.type_free({word(&own)});
   }
   return touches;
 }

@@ -28,6 +28,8 @@ struct TypeShape {
   }
 };
 
+[[nodiscard]] bool is_predefined(const MpiLibrary& mpi, std::uintptr_t type);
+
 /// False only if no byte of those elements lies in the block. Their span may still cover it.
 [[nodiscard]] bool may_touch_block(const MpiLibrary& mpi, std::uintptr_t address, std::int64_t count,
                                    std::uintptr_t type);
