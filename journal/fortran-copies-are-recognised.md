@@ -36,3 +36,10 @@ The trial also showed that gfortran 11 rewrites a descriptor that goes to a C fu
 
 **Price.** Wrong types fail to compile, and so does a `read` into a type with bound procedures, as a `write` always did. `broadcast` and `read` refuse a pointer that its scope ever aims at a component.
 The compiler puts a refused copy back, which is `fortran-refused-copy-is-put-back`. `intent(in)` would prevent that, but lets other compilers drop the call's stores.
+
+**Time,** for one rank, least and greatest of three runs, in µs. The machine was busy.
+
+| | `read` of a scalar | `allreduce` of 4 doubles | Of a million | `protect` again | Of a local array from 0 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0.12 to 0.15 | 1.8 to 2.9 | 17,300 to 18,100 | 2.3 to 2.5 | 2.4 to 2.5 |
+| After | 0.07 to 0.10 | 0.7 to 0.9 | 16,600 to 25,600 | 2.6 to 2.7 | 30 to 32, to read `.comment` |

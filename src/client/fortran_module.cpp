@@ -12,14 +12,20 @@
 namespace fdsm {
 namespace {
 
-bool is_on_own_stack(const void* address) {
+std::uintptr_t find_top_of_stack() {
   pthread_attr_t attributes;
-  if (::pthread_getattr_np(::pthread_self(), &attributes) != 0) return true;
+  if (::pthread_getattr_np(::pthread_self(), &attributes) != 0) return UINTPTR_MAX;
   void* lowest = nullptr;
   std::size_t bytes = 0;
   ::pthread_attr_getstack(&attributes, &lowest, &bytes);
   ::pthread_attr_destroy(&attributes);
-  return word(address) - word(lowest) < bytes;
+  return word(lowest) + bytes;
+}
+
+bool is_in_callers_frame(const void* address) {
+  // For the main thread, that reads all of /proc/self/maps.
+  thread_local const std::uintptr_t top = find_top_of_stack();
+  return word(__builtin_frame_address(0)) < word(address) && word(address) < top;
 }
 
 /// The section .comment of the object at `address`, in which each of its compilers has signed.
@@ -73,7 +79,7 @@ void fdsm_fortran_refuse(const char* cause) { std::ignore = fdsm::fail(fdsm::Out
 /// From gfortran 14 on, that is also how a copy of p%x comes. One on the heap is refused once it is freed.
 bool fdsm_fortran_may_be_copy(const void* first, const void* caller) {
   constexpr int first_that_copies = 14;
-  if (!fdsm::is_on_own_stack(first)) return false;
+  if (!fdsm::is_in_callers_frame(first)) return false;
   const int newest = fdsm::newest_gcc_in(fdsm::signatures_in(caller));
   return newest == 0 || newest >= first_that_copies;
 }
