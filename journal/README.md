@@ -125,6 +125,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Stragglers, drains and a view of the job](stragglers.md) | current |
 | [An archive of checkpoints](archive.md) | current |
 | [A restart runs the same build](a-restart-runs-the-same-build.md) | current |
+| [A rank keeps its count of cores](a-rank-keeps-its-cores.md) | current |
 | [Inputs are compared before every attempt](inputs-before-every-attempt.md) | current |
 
 ## The library

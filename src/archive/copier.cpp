@@ -190,6 +190,9 @@ class Copier::Try {
     FDSM_TRY(list_arrays());
     FDSM_TRY(await_scribes());
     if (has_broken_locks_) FDSM_TRY(list_broken_locks());
+    FDSM_TRY(in_cluster([this] {
+               return job::all_core_counts(connection_, record_, timeout_);
+             }).map([this](job::CoreCounts counts) { cores_ = std::move(counts); }));
     const auto now = in_cluster([this] { return job::read_record(connection_, timeout_); });
     FDSM_TRY(now);
     return now->pinned == task_.pin ? Result<>{} : fail("another command has taken the checkpoint away");
@@ -323,7 +326,8 @@ class Copier::Try {
                       .block_bytes = connection_.layout().block_pages() * page_size,
                       .used_bytes = named_bytes,
                       .record = record_for_copy(record_),
-                      .broken_locks = broken_locks_};
+                      .broken_locks = broken_locks_,
+                      .cores = cores_};
     const auto bytes =
         on_disk([claim = copier_.claim_, archive = post_.archive, draft = draft_, parts = task_.parts(),
                  vouched = vouched_, catalogue = write_catalogue(arrays_), manifest]() mutable {
@@ -354,6 +358,7 @@ class Copier::Try {
   std::uint32_t vouched_ = 0;
   bool has_broken_locks_ = false;
   std::vector<std::uint32_t> broken_locks_;
+  job::CoreCounts cores_;
   Progress progress_;
   std::shared_ptr<std::atomic<bool>> answers_ = std::make_shared<std::atomic<bool>>();
   bool hang_told_ = false;

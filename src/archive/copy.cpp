@@ -108,6 +108,7 @@ std::string Manifest::text() const {
   json["command"] = record.command.get();
   for_each_key(record, [&](const char* key, auto field) { json[nlohmann::json::json_pointer{key}] = field; });
   json["broken_locks"] = broken_locks;
+  json["cores"] = cores;
   json["record"] = in_hex(record);
   return with_checksum(json.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
 }
@@ -130,6 +131,7 @@ Result<> Copy::open() {
     json.get_to(manifest);
     manifest.record = *record;
     manifest.broken_locks = json.value("broken_locks", std::vector<std::uint32_t>{});
+    manifest.cores = json.value("cores", job::CoreCounts{});
   } catch (const std::exception&) {
     return fail(file + " is not a manifest");
   }

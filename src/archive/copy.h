@@ -5,7 +5,7 @@
 #include <stop_token>
 
 #include "archive/part.h"
-#include "record/record.h"
+#include "job/core_counts.h"
 
 namespace fdsm::archive {
 
@@ -16,6 +16,7 @@ struct Manifest {
   std::uint64_t used_bytes = 0;             ///< To the end of the last array or stored page.
   job::JobRecord record;                    ///< See record_for_copy().
   std::vector<std::uint32_t> broken_locks;  ///< See job/dead_holders.h.
+  job::CoreCounts cores;
   Seal arrays;
   std::vector<Seal> parts;
 

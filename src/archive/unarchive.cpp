@@ -218,6 +218,11 @@ class Loader {
       if (!holder || !job::hold_locks(*holder, locks) || !job::break_locks(*holder, locks))
         throw std::runtime_error{last_error()};
     }
+    if (rank_ == 0) {
+      const auto connection = Connection::attach(nullptr);
+      if (!connection || !job::note_core_counts(*connection, copy.manifest.record, copy.manifest.cores))
+        throw std::runtime_error{last_error()};
+    }
     check(fdsm_checkpoint(dsm_, copy.step));
     if (speaks())
       tell(fmt::format("loaded step {} from the archive: {}", copy.step,

@@ -3,18 +3,13 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <ranges>
 #include <sstream>
-
-#if defined(__x86_64__) && __has_include(<sys/platform/x86.h>)
-#ifndef _Bool
-#define _Bool bool  // NOLINT(*-reserved-identifier,*-identifier-naming,cert-dcl*): that header is for C.
-#endif
-#include <sys/platform/x86.h>
-#endif
 
 #include "client/connection/process.h"
 #include "client/interpose/interposed.h"
 #include "client/interpose/loaded_object.h"
+#include "client/numerics.h"
 #include "system/environment.h"
 #include "system/files.h"
 
@@ -25,29 +20,14 @@ namespace fs = std::filesystem;
 
 const fs::file_time_type loaded_at = fs::file_time_type::clock::now();
 
-/// libm has three kinds of sin, exp, pow and their like. Its other variants give the same bits.
-std::uint8_t kind_of_processor() {
-  enum : std::uint8_t { plain = 1, fma, fma4 };
-#ifdef CPU_FEATURE_ACTIVE
-  return CPU_FEATURE_ACTIVE(FMA) && CPU_FEATURE_ACTIVE(AVX2) ? fma : CPU_FEATURE_ACTIVE(FMA4) ? fma4 : plain;
-#elif defined(__x86_64__)
-  return __builtin_cpu_supports("fma") && __builtin_cpu_supports("avx2") ? fma
-         : __builtin_cpu_supports("fma4")                                ? fma4
-                                                                         : plain;
-#else
-  return plain;
-#endif
-}
+bool is_ours(std::string_view path) { return fs::path{path}.filename().native().starts_with("libfdsm"); }
 
 bool may_be_upgraded(const std::string& path) {
   std::error_code missing;
   const std::string file = fs::weakly_canonical(path, missing);
-  // A name under /proc is a descriptor's, and means other code the next time.
-  return path.starts_with("linux-vdso") || path.starts_with("/proc/") ||
-         fs::path{path}.filename().native().starts_with("libfdsm") ||
-         std::ranges::any_of(std::array{"/usr/lib/", "/usr/lib64/", "/usr/libexec/", "/usr/bin/", "/lib/",
-                                        "/lib64/", "/bin/"},
-                             [&](const char* folder) { return file.starts_with(folder); });
+  return is_ours(path) || std::ranges::any_of(std::array{"/usr/lib/", "/usr/lib64/", "/usr/libexec/",
+                                                         "/usr/bin/", "/lib/", "/lib64/", "/bin/"},
+                                              [&](const char* folder) { return file.starts_with(folder); });
 }
 
 std::string linkers_id_of(const LoadedObject& object) {
@@ -92,11 +72,34 @@ std::vector<Found> loaded_objects(const std::string& program) {
   return found;
 }
 
+/// The paths of the program and of all that it needs, directly or not. Other objects may come and go with a
+/// rank's host. The program's is empty.
+std::set<std::string> linked_objects() {
+  std::vector<std::string> paths{""};
+  for (std::size_t next = 0; next < paths.size(); ++next) {
+    // What only libfdsm needs may change with it.
+    if (is_ours(paths[next])) continue;
+    any_loaded_object([&](const LoadedObject& user) {
+      if (user.path() != paths[next]) return false;
+      any_loaded_object([&](const LoadedObject& object) {
+        if (user.needs(object) && std::ranges::count(paths, object.path()) == 0)
+          paths.emplace_back(object.path());
+        return false;
+      });
+      return true;
+    });
+  }
+  return {paths.begin(), paths.end()};
+}
+
 /// A search may find a module in another folder next time, so its name is what was searched for. Modules that
 /// are loaded by their paths share file names.
-std::string name_of_module(const std::string& path) {
+std::string name_of_module(const std::string& path, bool of_system) {
   if (const std::size_t packages = path.rfind("/site-packages/"); packages != std::string::npos)
     return path.substr(packages);
+  if (const std::size_t packages = path.rfind("/dist-packages/"); of_system && packages != std::string::npos)
+    return "/site" + path.substr(path.find('-', packages));
+  if (of_system) return "/" / fs::path{path}.filename();
   std::error_code missing;
   for (const char* variable : {"LD_LIBRARY_PATH", "PYTHONPATH"}) {
     std::vector<fs::path> earlier;
@@ -128,6 +131,16 @@ std::uint32_t short_digest_of(std::string_view text) {
   return static_cast<std::uint32_t>(XXH3_64bits(text.data(), text.size())) | 1;
 }
 
+/// Apart from the names that the record keeps for itself.
+std::uint32_t name_of_choice(std::string_view text) { return short_digest_of(text) | 4; }
+
+/// Its host may be lost, so no checkpoint may have work from an input that is in no note.
+job::Tried<> await_launcher(Timeout timeout) {
+  if (await_note_of_inputs(timeout)) return {};
+  fail(Outcome::unavailable, "this rank's launcher has not yet noted its inputs; it may be stopped");
+  return tl::unexpected{Outcome::unavailable};
+}
+
 }  // namespace
 
 void note_module(std::uintptr_t address) {
@@ -144,7 +157,7 @@ void note_module(std::uintptr_t address) {
 }
 
 void OwnBuild::look_at_loaded_objects() {
-  own_.processor = kind_of_processor();
+  own_.processor = numerics::kind_of_processor();
   std::error_code missing;
   std::string program = fs::read_symlink("/proc/self/exe", missing);
   if (program.ends_with(" (deleted)")) program.erase(program.rfind(' '));
@@ -153,35 +166,87 @@ void OwnBuild::look_at_loaded_objects() {
   const std::string owner = fs::path{program}.filename().string() + (fork_depth() == 0 ? "/" : "//");
   const std::vector<Found> found = fork_depth() == 0 ? loaded_objects(program) : mapped_code();
 
+  const bool starts = fork_depth() == 0 && seen_.empty();
+  const std::set<std::string> linked = starts ? linked_objects() : std::set<std::string>{};
+  std::set<std::uint32_t> linked_codes;
+
   // If the record has no room for all, it gets those that somebody has built last.
   std::multimap<fs::file_time_type, job::Library, std::greater<>> newest_first;
   for (const auto& [given, id, is_linked, is_recent] : found) {
-    const std::string path = given.starts_with("linux-vdso") ? given : fs::absolute(given, missing).string();
-    if ((!seen_.insert(path).second && !is_recent) || may_be_upgraded(path)) continue;
+    // A name under /proc is a descriptor's, and means other code the next time.
+    if (given.starts_with("linux-vdso") || given.starts_with("/proc/")) continue;
+    const std::string path = fs::absolute(given, missing);
+    if (!seen_.insert(path).second && !is_recent) continue;
+    // The system's go by name alone, so that none can stand in for the job's own, or the other way round.
+    const bool of_system = may_be_upgraded(path);
     // The loader may find a linked library in another folder next time.
-    const std::string name = is_linked ? fs::path{path}.filename().string() : name_of_module(path);
-    const std::string code = id.empty() ? read_file(path).value_or("") : id;
-    if (code.empty()) continue;
-    const job::Library library{short_digest_of(owner + name), short_digest_of(code)};
+    const std::string file_name = fs::path{path}.filename();
+    const std::string name = is_linked ? file_name : name_of_module(path, of_system);
+    const std::string code = id.empty() && !of_system ? read_file(path).value_or("") : id;
+    if (code.empty() && !of_system) continue;
+    const job::Library library{short_digest_of(owner + name),
+                               of_system ? job::Library::of_system : short_digest_of(code)};
+    if (linked.contains(given == program ? "" : given) && !of_system) linked_codes.insert(library.code);
     const auto [known, is_first] = paths_.emplace(library.name, path);
     if (known->second != path) continue;
-    if (const auto built = fs::last_write_time(path, missing);
-        !is_linked && (!is_first || built > loaded_at)) {
+    const auto built = fs::last_write_time(path, missing);
+    if (!is_linked && !of_system && (!is_first || built > loaded_at)) {
       own_.made.push_back(library);
-    } else {
-      newest_first.emplace(built, library);
+      continue;
     }
+    newest_first.emplace(built, library);
+    // The program's own search may find it in another folder next time.
+    if (starts && name == path) choose(owner + file_name, library.code, path);
   }
   for (const auto& [built, library] : newest_first) own_.libraries.push_back(library);
+  if (starts) note_start(program, {linked_codes.begin(), linked_codes.end()});
+  if (fork_depth() == 0) look_at_numerics(owner, linked);
+}
+
+void OwnBuild::look_at_numerics(const std::string& owner, const std::set<std::string>& linked) {
+  std::vector<numerics::Trait> traits = numerics::results_of_libm(linked);
+  std::ranges::copy(numerics::kernels_of_blas(), std::back_inserter(traits));
+  for (const auto& [name, value, difference] : traits) {
+    const job::Library entry{short_digest_of(owner + "/" + name), short_digest_of(value)};
+    if (traits_.emplace(entry.name, difference).second) own_.libraries.insert(own_.libraries.begin(), entry);
+  }
+  lack_ = numerics::lack_of_threads();
+  own_.is_unfit = !lack_.empty();
+}
+
+void OwnBuild::choose(const std::string& name, std::uint32_t code, const std::string& path) {
+  own_.choices.push_back({name_of_choice(name), code});
+  chosen_.push_back(path);
+}
+
+// One digest stands for the program with all its libraries, whatever their names and however many they are.
+void OwnBuild::note_start(const std::string& program, const std::vector<std::uint32_t>& codes) {
+  const std::uint32_t start =
+      short_digest_of({reinterpret_cast<const char*>(codes.data()), codes.size() * sizeof(std::uint32_t)});
+  const job::Library by_name{short_digest_of(fs::path{program}.filename().native()), start};
+  paths_.emplace(by_name.name, program + " or its libraries");
+  // Both come first, so that they find room.
+  own_.libraries.insert(own_.libraries.begin(), by_name);
+  own_.choices.insert(own_.choices.begin(), {name_of_choice(""), start});
+  chosen_.insert(chosen_.begin(), program);
+  own_.is_sequel = record_.attempt_restored();
 }
 
 std::string OwnBuild::difference() const {
-  if (!record_.build.conflicts_with(own_)) return "";
-  for (const job::Library& own : own_.libraries) {
-    if (record_.build.conflicts_with(own))
-      return "another build of " + fs::path{paths_.at(own.name)}.filename().string();
+  const job::Build& jobs = record_.build;
+  if (!jobs.conflicts_with(own_)) return "";
+  if (own_.is_unfit) return lack_;
+  if (jobs.processor != 0 && jobs.processor != own_.processor)
+    return "another kind of processor, on which libm gives other bits";
+  // The start and the traits come first, and say least.
+  for (const job::Library& own : std::views::reverse(own_.libraries)) {
+    if (!jobs.conflicts_with(own)) continue;
+    if (traits_.contains(own.name)) return traits_.at(own.name);
+    return "another build of " + fs::path{paths_.at(own.name)}.filename().string();
   }
-  return "another kind of processor, on which libm gives other bits";
+  const auto choice =
+      std::ranges::find_if(own_.choices, [&](const job::Library& one) { return jobs.rules_out(one); });
+  return "code that the job did not begin with: " + chosen_.at(choice - own_.choices.begin());
 }
 
 job::Tried<> OwnBuild::compare(Connection& connection, Timeout timeout) {
@@ -209,6 +274,7 @@ void OwnBuild::leave_if_different(Connection& connection, bool at_restore) const
 
 job::Tried<> OwnBuild::before_restore(Connection& connection, Timeout timeout) {
   const std::scoped_lock lock{mutex_};
+  if (objects_compared_ == 0) JOB_TRY(await_launcher(timeout));
   return compare(connection, timeout);
 }
 
@@ -220,6 +286,8 @@ void OwnBuild::after_restore(Connection& connection) const {
 job::Tried<> OwnBuild::before_step(Connection& connection, Timeout timeout) {
   const std::scoped_lock lock{mutex_};
   note_end_of_start();
+  if (!has_stepped_) JOB_TRY(await_launcher(timeout));
+  has_stepped_ = true;
   const int before = objects_compared_;
   if (before == 0) return {};
   JOB_TRY(compare(connection, timeout));

@@ -26,6 +26,9 @@ class OwnBuild {
  private:
   [[nodiscard]] job::Tried<> compare(Connection& connection, Timeout timeout);
   void look_at_loaded_objects();
+  void look_at_numerics(const std::string& owner, const std::set<std::string>& linked);
+  void choose(const std::string& name, std::uint32_t code, const std::string& path);
+  void note_start(const std::string& program, const std::vector<std::uint32_t>& codes);
   [[nodiscard]] std::string difference() const;
   void leave_if_different(Connection& connection, bool at_restore) const;
 
@@ -34,8 +37,12 @@ class OwnBuild {
   const std::uint32_t attempt_;
   job::Build own_;  ///< What has been loaded since the last comparison that it has passed.
   std::set<std::string> seen_;
-  std::map<std::uint32_t, std::string> paths_;  ///< By Library::name.
+  std::map<std::uint32_t, std::string> paths_;   ///< By Library::name.
+  std::vector<std::string> chosen_;              ///< The paths of Build::choices.
+  std::map<std::uint32_t, std::string> traits_;  ///< By name, what differs if one of numerics.h does.
+  std::string lack_;                             ///< If it is unfit.
   int objects_compared_ = 0;
+  bool has_stepped_ = false;
 };
 
 }  // namespace fdsm

@@ -110,7 +110,7 @@ Choice choose_between(const Copy& newest, const JobRecord& record, const Order& 
                     "folder, give another --archive",
                     record.step, record.command.get(), newest.step, order.archive.folder));
   }
-  if (order.accept_loss || !holds_only_a_checkpoint(record)) {
+  if (accepts_loss(record, order) || !holds_only_a_checkpoint(record)) {
     return fail(fmt::format(
         "the archive {} has gone on to step {} of `{}`. This folder is at step {}, and may hold "
         "results that are in no copy. To go on from the archive, give another --dir, or remove this one",
@@ -185,7 +185,7 @@ Choice choose_start(const JobRecord& record, const Order& order, Look look) {
 }
 
 bool must_look_for_later_writes(const JobRecord& record, const Order& order) {
-  return record.stake && !record.held() && !record.watched() && !order.accept_loss;
+  return record.stake && !record.held() && !record.watched() && !accepts_loss(record, order);
 }
 
 std::string archives_refusal(const Order& order) {

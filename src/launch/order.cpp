@@ -69,10 +69,20 @@ bool is_own_job(const JobRecord& record, const Order& order) {
   return order.own_job != 0 && record.job_id == order.own_job;
 }
 
+/// --resume and --accept-loss are for the start that the user has made. A relaunch, a requeue or a boot only
+/// repeats the word.
+bool has_leave(const JobRecord& record, const Order& order) {
+  const job::LastJob& last = record.last_job;
+  const bool repeats = *order.has_started_ranks || order.is_unit || first_since_requeue(record, order);
+  const bool is_spent = record.resumed && !last.finished && last.command_digest == digest_of(order.command) &&
+                        same_surroundings(record, order);
+  return order.resume && !(repeats && is_spent);
+}
+
 /// With any number of ranks.
 bool continues_job(const JobRecord& record, const Order& order) {
   const job::LastJob& last = record.last_job;
-  return record.job_id != 0 && !last.finished && !order.accept_loss &&
+  return record.job_id != 0 && !last.finished && !accepts_loss(record, order) &&
          last.command_digest == digest_of(order.command) && same_program(last, order) &&
          same_surroundings(record, order);
 }
@@ -165,6 +175,16 @@ bool asks_to_continue(const JobRecord& record, const Order& order) {
   return order.continues || order.resume || first_since_requeue(record, order) || is_own_job(record, order);
 }
 
+bool accepts_loss(const JobRecord& record, const Order& order) {
+  return order.accept_loss && has_leave(record, order);
+}
+
+bool was_asked_by_hand(const JobRecord& record, const Order& order) {
+  if (order.batch_job.requeues != 0 || *order.has_started_ranks) return false;
+  if (order.is_unit) return order.resume && record.build.dates_from(record.run_id);
+  return order.resume || (order.uses_block && !order.unasked);
+}
+
 bool erases(const JobRecord& record, const Order& order) {
   // A script that makes several runs erases each once it has finished. The line that has made its only
   // erasure does not, whatever later lines have built on that.
@@ -190,7 +210,7 @@ Result<> check_may_build_on(const JobRecord& record, const Order& order, std::st
   const std::string ran = archive.empty() ? "this cluster ran" : place + " got its copy of";
   if (const std::string_view why = why_not(BlockUse::job, record.block.now); !why.empty())
     return fail(std::string{why});
-  if (record.contents == Contents::overwritten && !order.accept_loss &&
+  if (record.contents == Contents::overwritten && !accepts_loss(record, order) &&
       !(same_command(last, order) && same_program(last, order))) {
     return fail(
         fmt::format("`{}` has written to the block of an unfinished job without calling fdsm_restore, and a "
@@ -200,13 +220,19 @@ Result<> check_may_build_on(const JobRecord& record, const Order& order, std::st
                     record.command.get()));
   }
   const std::string job = fmt::format("{} of `{}`", counted(last.ranks, "rank"), record.command.get());
-  if (record.contents == Contents::kept && !order.accept_loss) {
+  if (record.contents == Contents::kept && !accepts_loss(record, order)) {
     return fail(fmt::format(
         "the block was changed by {}, which never called fdsm_restore, so nothing would undo that. Others "
         "may "
         "have written too. To go back to its checkpoint at step {}, run `fdsm dump --restore` and then give "
         "--resume. Add --accept-loss to keep the block as it stands, or --fresh to erase it",
         job, record.step));
+  }
+  if (order.resume && !has_leave(record, order) && !same_program(last, order)) {
+    return fail(
+        fmt::format("the program has changed since {} {}, and its --resume was for that start. To "
+                    "carry on with the new one, give --resume by hand, or in a new submission",
+                    ran, job));
   }
   if (last.ranks == 0 || order.resume) return {};
   const std::string choice = ways_on(record, order, !archive.empty());
@@ -268,7 +294,7 @@ std::string describe_start(const JobRecord& record, const Order& order) {
   if (record.fresh) return "";
   if (record.erasing())
     return "an earlier --fresh had begun to erase the block, so the job starts on an empty one";
-  if (record.has_checkpoint && (order.accept_loss || stays_as_left(record))) {
+  if (record.has_checkpoint && (accepts_loss(record, order) || stays_as_left(record))) {
     return fmt::format("resuming on the block as the last job left it; its checkpoint is of step {}",
                        record.step);
   }
@@ -371,7 +397,7 @@ job::Event job_start(const JobRecord& record, const Order& order, bool erasure_r
   std::uniform_int_distribution<std::uint64_t> draw{1};
   job::BeginJob event{.revision = record.revision,
                       .start = record.fresh || copy != nullptr ? (order.blank ? Start::blank : Start::erase)
-                               : order.accept_loss             ? Start::accept_loss
+                               : accepts_loss(before, order)   ? Start::accept_loss
                                : order.resume                  ? Start::resume
                                                                : Start::in_turn,
                       .same_job = same_command(before.last_job, order) &&
@@ -382,8 +408,10 @@ job::Event job_start(const JobRecord& record, const Order& order, bool erasure_r
                       .lineage = draw(random),
                       .branches = branches};
   event.job_id = continues ? before.job_id : event.run_id;
-  if (continues && !order.resume) event.build = before.build;
-  event.guarded = !order.accept_loss;
+  if (continues && before.has_checkpoint && !has_leave(before, order)) event.build = before.build;
+  event.build.take_up(event.run_id);
+  event.resumes = order.resume;
+  event.guarded = !accepts_loss(before, order);
   event.untouched = order.block_is_as_given_up;
   note_erasures(event, before, order, erasure_repeats);
   if (branches) {

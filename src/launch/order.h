@@ -90,11 +90,11 @@ inline constexpr const char* work_is_elsewhere =
 
 /// By --continue or --resume, as a systemd unit, or as the requeued batch job that began the record's.
 [[nodiscard]] bool asks_to_continue(const job::JobRecord& record, const Order& order);
-/// Somebody has just asked this job to go on, and so has had a chance to think of its inputs.
-[[nodiscard]] inline bool was_asked_by_hand(const Order& order) {
-  const bool continues = order.uses_block && !order.unasked && !order.is_unit;
-  return order.batch_job.requeues == 0 && !*order.has_started_ranks && (order.resume || continues);
-}
+/// True with --accept-loss, unless this start only repeats the one that it was given for.
+[[nodiscard]] bool accepts_loss(const job::JobRecord& record, const Order& order);
+/// For a run whose job has begun. Somebody has just asked it to go on, and so has had a chance to think of
+/// its inputs.
+[[nodiscard]] bool was_asked_by_hand(const job::JobRecord& record, const Order& order);
 /// True with --fresh, unless a requeued script would erase its own progress.
 [[nodiscard]] bool erases(const job::JobRecord& record, const Order& order);
 [[nodiscard]] bool has_had_no_job(const job::JobRecord& record);

@@ -5,6 +5,7 @@
 #include "job/presence.h"
 #include "launch/going_on.h"
 #include "launch/processes/address_space.h"
+#include "launch/processes/installation.h"
 #include "launch/program_digest.h"
 #include "launch/reports/tally.h"
 #include "launch/reports/time_split.h"
@@ -218,6 +219,7 @@ Result<> complete_from_slurm(RunOptions& options) {
 Result<int> run_job(RunOptions options) {
   const Time began = boot_time();
   ignore_user_signals();
+  (void)Installation::own();
   if (!options.site.acts_for_host()) return 0;
   FDSM_TRY(prepare_for_stop(options.order.stop));
   FDSM_TRY(complete_from_slurm(options));

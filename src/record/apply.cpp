@@ -304,7 +304,7 @@ Verdict on(JobRecord& record, const BeginJob& event) {
   } else {
     record.cadence = {record.cadence.max_lost};
   }
-  record.resumed = event.start == Start::resume;
+  record.resumed = has_leave || event.resumes;
   record.last_job = {record.command_digest, record.program_digest, record.ranks};
   record.command.set(event.command);
   record.surroundings = event.surroundings;
@@ -525,7 +525,7 @@ Verdict on(JobRecord& record, const ShunHosts& event) {
                         2 * agreeing.count() < working.count() && fits_in_record(others_drained);
   if (outvoted) {
     record.drained = others_drained;
-    record.build = {};
+    record.build = {.since = record.build.since};
   }
   const std::string why = outvoted ? "some hosts have other libraries or processors than most" : event.why;
   const std::size_t left = (record.usable & ~record.drained).count();
@@ -565,6 +565,7 @@ bool has_block(const JobRecord& record, std::uint32_t attempt) {
 
 Verdict on(JobRecord& record, const OrderRestore& event) {
   if (!has_block(record, event.attempt)) return overtaken;
+  record.build.settle();
   order_rewind(record);
   return accepted;
 }

@@ -224,7 +224,7 @@ std::array<std::byte, page_size> encode(const JobRecord& record) {
   writer.legs(record.legs, sizeof(Length) + command.size() + for_ranges);
   writer.bytes(command, for_ranges);
   for (const NodeSet* set : {&record.drained, &record.slow}) writer.ranges(*set);
-  writer.libraries(record.build.libraries);
+  writer.libraries(record.build.entries());
   writer.restarts(record.restarts);
   return writer.page;
 }
@@ -253,7 +253,7 @@ std::optional<JobRecord> decode(std::span<const std::byte, page_size> page) {
   for (NodeSet* set : {&record.drained, &record.slow}) *set = reader.ranges();
   Length libraries = 0;
   Reader{page.subspan(libraries_at)}(libraries);
-  record.build.libraries = reader.libraries(libraries);
+  record.build.set_entries(reader.libraries(libraries));
   record.restarts = reader.restarts();
   if (is_fourth) upgrade_fourth(record);
   return record;

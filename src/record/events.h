@@ -73,6 +73,7 @@ struct BeginJob {
   bool restores = false;   ///< That copy is of this job, which restores.
   bool guarded = false;    ///< See Stake.
   bool untouched = false;  ///< Nobody has written to the reserved block since its job was given up.
+  bool resumes = false;    ///< --resume was given, although the job starts from a copy.
   Build build{};           ///< That its ranks must have.
 };
 

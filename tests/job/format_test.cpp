@@ -147,6 +147,29 @@ TEST(CurrentFormat, TheMostLibrariesFitBesideAllElseOf400NodesAndBeforeTheRestar
   EXPECT_EQ(decode(encode(full)).value().restarts.at(0).cause, "a cause");
 }
 
+TEST(CurrentFormat, ABuildThatIsCutShortRefusesNoRankThatTheWholeAdmits) {
+  Build whole;
+  whole.take_up(7);
+  std::vector<Build> ranks;
+  for (std::uint32_t rank = 0; rank < 100; ++rank) {
+    ranks.push_back(
+        {1, {{101 + 2 * rank, 3}, {1001 + 2 * rank, Library::of_system}}, {{5, 11 + rank % 3 * 2}}});
+    ranks.back().choices.push_back({7 + rank % 40 * 2, 21 + 2 * rank});
+    whole.take_in(ranks.back());
+  }
+  whole.settle();
+  const Build stored = decode(encode({.revision = 1, .build = whole})).value().build;
+  EXPECT_EQ(stored, whole);
+  EXPECT_TRUE(stored.conflicts_with(Build{1, {}, {{5, 99}}}));
+  EXPECT_TRUE(stored.conflicts_with(Build{1, {{299, 5}}})) << "the system's files have taken its room";
+  const std::vector<Library> entries = whole.entries();
+  for (std::size_t count = 0; count <= entries.size(); ++count) {
+    Build part;
+    part.set_entries(std::span{entries}.first(count));
+    for (const Build& rank : ranks) ASSERT_FALSE(part.conflicts_with(rank)) << count;
+  }
+}
+
 TEST(CurrentFormat, TheLargestClusterCostsOnlyTheEndOfTheCommandAndTheOldestLegs) {
   JobRecord full{.revision = 1};
   full.launchers = full.usable = full.placed = ~NodeSet{};

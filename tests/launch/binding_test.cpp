@@ -36,6 +36,23 @@ TEST(Binding, SlurmsMasksAreTakenSocketBySocket) {
   EXPECT_EQ(bind_ranks(topology, on({0, 1}), masks, false).ranks, (std::vector<Cores>{0xff, 0xff00}));
 }
 
+std::vector<Cores> kept(const Topology& topology, const std::vector<std::size_t>& counts) {
+  const std::vector nodes(counts.size(), NodeId{0});
+  std::vector<Cores> cores;
+  for (const RankCores& rank : keep_counts(topology, bind_ranks(topology, nodes, {}, false).ranks, counts))
+    cores.push_back(rank.cores);
+  return cores;
+}
+
+TEST(Binding, RanksThatKeepTheirCountsSpreadOverTheCoresAndStayOnTheirSockets) {
+  const Topology topology{0x0303, two_sockets};
+  EXPECT_EQ(kept(topology, {1, 1, 1, 1}), (std::vector<Cores>{0x1, 0x2, 0x100, 0x200}));
+  EXPECT_EQ(kept(topology, std::vector<std::size_t>(8, 1)),
+            (std::vector<Cores>{0x1, 0x2, 0x1, 0x2, 0x100, 0x200, 0x100, 0x200}));
+  EXPECT_EQ(kept(topology, {2, 2, 2, 2}), (std::vector<Cores>{0x3, 0x3, 0x300, 0x300}));
+  EXPECT_EQ(kept(topology, {9}), std::vector<Cores>{0x303});
+}
+
 TEST(Binding, WithoutHwlocNobodyIsNarrowed) {
   const Topology topology{0xf0, "no such machine"};
   EXPECT_EQ(bind_ranks(topology, on({0, 1}), {}, true).ranks, (std::vector<Cores>{0xf0, 0xf0}));

@@ -4,6 +4,8 @@ import contextlib
 import os
 import platform
 import shutil
+import struct
+import sys
 import unittest
 from pathlib import Path
 
@@ -37,6 +39,31 @@ int main(void) {
   }
   printf("sum %ld\n", *sum);
 }
+"""
+LOADS_EARLY = r"""
+#include <dlfcn.h>
+#include <stdlib.h>
+__attribute__((constructor)) static void load(void) { dlopen(getenv("EARLY"), RTLD_NOW); }
+"""
+# As much of OpenBLAS as fdsm asks. It starts no more threads than it has cores.
+BLAS = r"""
+#define _GNU_SOURCE
+#include <sched.h>
+#include <stdlib.h>
+char* openblas_get_corename(void) { return getenv("OPENBLAS_CORETYPE") ?: "Haswell"; }
+int openblas_get_parallel(void) { return 1; }
+int openblas_get_num_threads(void) {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
+  return getenv("OPENBLAS_NUM_THREADS") ? 1 : CPU_COUNT(&cores);
+}
+"""
+IN_PYTHON = """
+import fdsm
+block = fdsm.attach()
+for step in range(block.restore() + 1, 11):
+    block.checkpoint(step)
+print("sum", step)
 """
 KILL = "kill -9 $PPID"
 WITHOUT_FMA = "GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-FMA4,-AVX2"
@@ -138,6 +165,69 @@ class OnOneHost(BuildTest):
         result = self.job(event=f"rm lib/module.so; {KILL}", variables=["MODULE=module.so", search])
         self.assert_refused("another build of module.so", result)
 
+    def test_so_does_one_that_the_program_itself_finds_in_another_folder(self):
+        self.build("1.0/module.so", 1)
+        self.build("1.1/module.so", 100)
+        Path("early.c").write_text(LOADS_EARLY)
+        run("cc", "program.c", "early.c", *self.flags, "-o", "program")
+        self.assertEqual(self.job(event="exit 1", variables=["EARLY=1.0/module.so"])[0], 3)
+        self.assert_refused("1.1/module.so", self.job("--continue", variables=["EARLY=1.1/module.so"]))
+        shutil.copytree("1.0", "moved")
+        self.assert_sums([10, 10], self.job("--continue", variables=["EARLY=moved/module.so"]))
+
+    def test_the_systems_library_does_not_stand_in_for_the_jobs_own_or_the_other_way_round(self):
+        self.build("own/libz.so.1", 1, "-Wl,-soname,libz.so.1")
+        Path("early.c").write_text(LOADS_EARLY)
+        system = ["EARLY=libz.so.1"]
+        own = [*system, f"LD_LIBRARY_PATH={self.folder}/own:{os.environ['LD_LIBRARY_PATH']}"]
+        for linked, first, second in (True, own, system), (True, system, own), (False, own, system):
+            libraries = ["-Wl,--no-as-needed", "-l:libz.so.1"] * linked
+            run("cc", "program.c", "early.c", *self.flags, *libraries, "-o", "program")
+            self.assertEqual(self.job("--fresh", event="exit 1", variables=first)[0], 3)
+            self.assert_refused("libz.so.1", self.job("--continue", variables=second))
+            self.assert_sums([10, 10], self.job("--continue", variables=first))
+
+    def test_a_program_of_another_name_behind_a_link_counts(self):
+        run("cc", "-O1", "program.c", *self.flags, "-o", "program-2")
+        os.symlink("program", "model")
+        wrapper = "sh", "-c", "exec ./model"
+        self.assert_refused("program-2", self.job(event=f"ln -sf program-2 model; {KILL}", program=wrapper))
+        os.unlink("model"), shutil.copy("program", "model")
+        self.assert_sums([10, 10], self.job("--continue", program=wrapper))
+
+    def test_a_script_may_go_on_to_another_program_and_skip_the_first_at_a_restart(self):
+        Path("first.c").write_text(PROGRAM.replace("step < 10", "step < 2").replace('"sum', '"half'))
+        run("cc", "first.c", *self.flags, "-o", "first")
+        script = "test -e happened || ./first; exec ./program"
+        self.assert_sums([10, 10], self.job(event=KILL, program=("sh", "-c", script)))
+
+    def test_a_linked_library_counts_however_many_there_are(self):
+        self.build("lib/lib0.so", 1)
+        for number in range(1, 200):
+            shutil.copy("lib/lib0.so", f"lib/lib{number}.so")
+        more = (f"-l{number}" for number in range(200))
+        run("cc", "program.c", *self.flags, "-Wl,--no-as-needed", *more, "-o", "program")
+        self.assert_refused("or its libraries", self.job(event=f"mv other/* lib; {KILL}"))
+
+    def test_a_requeue_does_not_repeat_the_users_leave(self):
+        Path("later.c").write_text(PROGRAM.replace("step == 5", "step == 7"))
+        run("cc", "later.c", *self.flags, "-o", "later")
+        run("cc", "-O1", "later.c", *self.flags, "-o", "rebuilt")
+
+        def submitted(option, requeues, *more, event=None):
+            slurm = "SLURM_JOB_ID=7", f"SLURM_RESTART_COUNT={requeues}"
+            return self.job(option, event=event, variables=[*slurm, *more], program=["./model"])
+
+        for option in "--resume", "--accept-loss":
+            self.assertEqual(self.job("--fresh", event="exit 1")[0], 3)
+            shutil.copy("later", "model")
+            self.assertEqual(submitted(option, 0, event="exit 1")[0], 3)
+            self.assert_refused("libadd.so", submitted(option, 1, self.elsewhere))
+            shutil.copy("rebuilt", "model")
+            self.assert_refused("the program has changed", submitted(option, 2))
+            shutil.copy("later", "model")
+            self.assert_sums([10, 10], submitted(option, 3))
+
     def test_libfdsm_may_be_upgraded(self):
         library = (BUILD / "lib/libfdsm.so.0").read_bytes()
         at = library.index(b"\x03\0\0\0GNU\0") + 8
@@ -166,6 +256,70 @@ class OnOneHost(BuildTest):
         self.assert_refused("another kind of processor", self.job("--continue", variables=[WITHOUT_FMA]))
         without_avx512 = "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX512F"
         self.assert_sums([10, 10], self.job("--continue", variables=[without_avx512]))
+
+
+class Numerics(BuildTest):
+    def link_blas(self):
+        Path("blas.c").write_text(BLAS)
+        run("cc", "-shared", "-fPIC", "blas.c", "-o", "lib/libopenblas.so")
+        run("cc", "program.c", *self.flags, "-Wl,--no-as-needed", "-lopenblas", "-o", "program")
+
+    def test_openblas_must_choose_the_same_code(self):
+        self.link_blas()
+        self.assertEqual(self.job(event="exit 1")[0], 3)
+        self.assert_refused("for SkylakeX", self.job("--continue", variables=["OPENBLAS_CORETYPE=SkylakeX"]))
+        self.assert_sums([10, 10], self.job("--continue", variables=["OPENBLAS_CORETYPE=Haswell"]))
+
+    @unittest.skipUnless(attempt("unshare", "-rm", "true")[0] == 0, "needs user namespaces")
+    def test_the_systems_libm_may_be_upgraded_if_what_the_program_calls_gives_the_same_bits(self):
+        libm = Path(run("cc", "-print-file-name=libm.so.6").strip()).resolve()
+        # The second coefficient of exp, and a smaller one.
+        coefficient, other = (struct.pack("d", 0.5 - less) for less in (0x243 * 2.0 ** -54, 2.0 ** -30))
+        if coefficient not in libm.read_bytes():
+            self.skipTest("this libm has another exp")
+        Path("upgrade").write_bytes(libm.read_bytes().replace(coefficient, other))
+        upgraded = ["unshare", "-rm", "sh", "-c", f'mount --bind upgrade {libm} && exec "$@"', "sh"]
+
+        def begin_and_go_on(function):
+            Path("math.c").write_text(f"#include <math.h>\ndouble f(double x) {{ return {function}(x); }}")
+            run("cc", "program.c", "math.c", *self.flags, "-lm", "-o", "program")
+            self.assertEqual(self.job("--fresh", event="exit 1")[0], 3)
+            return self.job("--continue", variables=upgraded)
+
+        self.assert_sums([10, 10], begin_and_go_on("sin"))
+        self.assert_refused("a libm that gives other bits", begin_and_go_on("exp"))
+
+
+class Upgrades(BuildTest):
+    def setUp(self):
+        super().setUp()
+        os.makedirs("site/bin"), os.makedirs("site/lib")
+        shutil.copy(FDSM, "site/bin"), shutil.copy(BUILD / "lib/libfdsm.so.0", "site/lib")
+        shutil.copytree(BUILD / "lib/python3", "site/lib/python3")
+        libraries = f"LD_LIBRARY_PATH={self.folder}/lib:{self.folder}/site/lib"
+        self.fdsm = "env", libraries, "PYTHONPATH=site/lib/python3/dist-packages", "site/bin/fdsm"
+        # None of the new files is of any use.
+        files = "bin/fdsm lib/libfdsm.so.0 lib/python3/dist-packages/fdsm/_block.py"
+        self.upgrade = f"for file in {files}; do rm site/$file; echo nonsense >site/$file; done; "
+
+    def test_a_job_keeps_the_fdsm_that_it_began_with_when_that_is_replaced(self):
+        Path("model.py").write_text(IN_PYTHON)
+        Path("event").write_text(self.upgrade + 'kill -9 "$(cat "$(dirname "$FDSM_SOCKET")/pid")"; sleep 60')
+        wrapper = "sh", "-c", f"test $FDSM_RANK = 0 && exec ./program; exec {sys.executable} model.py"
+        result = attempt(*self.fdsm, *self.command(2, "--max-restarts", 3)[1:], *wrapper)
+        self.assert_sums([10, 10], result)
+        self.assertNotIn("cannot", result[1])
+        self.assertEqual(list(self.dir.glob(".fdsm-library*")), [])
+
+    def test_so_should_one_that_another_launcher_starts(self):
+        self.addCleanup(attempt, FDSM, "cluster", "down", "--dir", self.dir)
+        run(FDSM, "cluster", "up", "-n", 5, *SMALL, "--dir", self.dir)
+        Path("event").write_text(self.upgrade + KILL)
+        launcher = "--launcher", "PMI_RANK=0 PMI_SIZE=1", "--max-restarts", 1
+        result = attempt(*self.fdsm, "join", "--dir", self.dir, *launcher, "--", "./program")
+        self.assertIn("started again", result[1])
+        with known_issue("upgrade-ends-relaunch"):
+            self.assert_sums([10], result)
 
 
 class Addresses(BuildTest):

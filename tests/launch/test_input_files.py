@@ -4,10 +4,12 @@ import contextlib
 import itertools
 import os
 import shutil
+import signal
 import sys
 import unittest
 from pathlib import Path
 
+from c_program import c_program
 from jobs import AS_UNIT, HostsTest, steps
 from known_issue import known_issue
 from user import FDSM, Background, attempt, cluster, run
@@ -30,6 +32,47 @@ for step in range(step + 1, 6):
             exec(os.environ.get("END", "os.kill(os.getpid(), 9)"))
         block.barrier()
 print("total", step)
+"""
+# More reports than their pipe holds. Its launcher goes on only once it has come to a halt.
+FLOOD = """
+import os, threading, time
+opened = 0
+def wake():
+    while (before := opened) == 0 or time.sleep(0.2) or opened != before:
+        pass
+    os.kill(os.getppid(), 18)
+os.kill(os.getppid(), 19)
+threading.Thread(target=wake).start()
+for opened in range(4000):
+    open("./" * 300 + "model.py").close()
+open("./" * 300 + "file").close()
+"""
+PAUSES_ITS_LAUNCHER = """
+import fdsm, os
+from pathlib import Path
+block = fdsm.attach()
+block.restore()
+os.kill(os.getppid(), 19)
+while any(") T " not in one.read_text() for one in Path(f"/proc/{os.getppid()}/task").glob("*/stat")):
+    pass
+open("file").read()
+block.set_timeout(0.5)
+try:
+    block.checkpoint(1)
+except fdsm.Unavailable as error:
+    print("it waits:", error)
+os.kill(os.getppid(), 18)
+"""
+FSTREAM = r"""
+#include <fstream>
+int main() {
+  fdsm_t* dsm;
+  uint64_t step;
+  int value = 0;
+  std::fstream{"file"} >> value;
+  CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_restore(dsm, &step) && !fdsm_checkpoint(dsm, step + 1));
+  if (step == 0 && system("echo 3 >file") == 0) raise(SIGKILL);
+}
 """
 READ = "open('file').read()"
 OPTIONAL = "os.path.exists('more') and open('more').read()"
@@ -78,6 +121,63 @@ class OnOneHost(InputTest):
                 shutil.rmtree(path) if path.is_dir() else path.unlink()
         Path("file").write_text("2")
         self.assert_refused(unit())
+
+    def test_so_is_one_that_was_open_for_writing_too_and_was_not_written(self):
+        self.assert_refused(self.job("open('file', 'r+').read()", meanwhile="echo 2 >file"))
+        program = c_program(self.folder, FSTREAM, compiler="c++")
+        self.assert_refused(attempt(*self.command(1, "--fresh"), program))
+
+    def test_one_that_was_left_open_for_both_counts_once_its_ranks_have_gone(self):
+        def unit(in_step):
+            job = *self.command(1), sys.executable, "model.py", "file = open('file', 'r+b', 0)", in_step
+            return attempt(*AS_UNIT, "env", "END=os._exit(3)", *job)
+
+        self.assertEqual(unit("")[0], 3)
+        Path("file").write_text("2")
+        self.assert_refused(unit(""))
+        shutil.rmtree(self.dir), os.unlink("killed")
+        self.assertEqual(unit("file.write(b'x')")[0], 3)
+        self.assert_finishes(unit("file.write(b'x')"))
+
+    def test_but_it_may_write_such_a_file_after_it_has_closed_it(self):
+        for keep, write in (
+            ("twin = os.dup(file.fileno())", "os.write(twin, b'x')"),
+            ("import mmap; cells = mmap.mmap(file.fileno(), 0)", "cells[0] = step; cells.flush()"),
+        ):
+            with self.subTest(keep):
+                Path("killed").unlink(missing_ok=True)
+                at_start = f"file = open('file', 'r+'); {keep}; file.close()"
+                self.assert_finishes(self.job(at_start, write, options=["--fresh"]))
+
+    def test_so_is_one_whose_note_the_home_folder_has_not_taken(self):
+        self.list_hosts(1)
+        os.mkdir("home"), Path("home/key").touch(0o600), Path("home/key").write_text("7" * 64)
+        read = f"first and os.rename('home', 'away'); {READ}"
+        job = FDSM, "run", "-n", 1, *self.where(0, "home/key"), "--", sys.executable, "model.py", read, ""
+        self.assert_refused(attempt("env", "MEANWHILE=echo 2 >file", *job))
+        os.rename("away", "home")
+        self.assert_refused(attempt(*AS_UNIT, *job))
+
+    def test_a_note_that_cannot_be_read_is_not_an_empty_one(self):
+        self.assertEqual(self.job(READ, before=["env", "END=sys.exit(3)"])[0], 3)
+        note, = (path for path in self.dir.glob(".fdsm-inputs-*") if path.suffix != ".written")
+        note.unlink(), note.mkdir()
+        status, output = self.job(READ, before=AS_UNIT)
+        self.assertEqual((status, "inputs cannot be compared" in output), (1, True), output)
+        self.assert_finishes(self.job(READ, options=["--continue"]))
+
+    def test_no_report_is_dropped_while_the_launcher_is_slow(self):
+        Path("flood.py").write_text(FLOOD)
+        self.assert_refused(self.job("import flood", meanwhile="echo 2 >file"))
+
+    def test_no_step_is_taken_before_the_launcher_has_noted_the_inputs(self):
+        Path("model.py").write_text(PAUSES_ITS_LAUNCHER)
+        output = attempt(*self.command(1), sys.executable, "model.py")[1]
+        self.assertRegex(output, "it waits: .* has not yet noted its inputs")
+
+    @unittest.skipUnless(attempt("unshare", "-r", "true")[0] == 0, "needs user namespaces")
+    def test_a_rank_in_a_container_has_inputs_too(self):
+        self.assert_refused(self.job(READ, meanwhile="echo 2 >file", wrapper='set -- unshare -r "$@"; '))
 
     def test_a_job_may_read_its_own_output_again(self):
         for write in (
@@ -204,14 +304,18 @@ class UnderJoin(InputTest):
 
 
 class OnHosts(InputTest):
-    def launchers(self, hosts, at_start, in_step, *options, **variables):
-        def command(host):
-            job = FDSM, "run", "-n", 3, *self.where(host), "--wait-for-hosts", "3s", *options, "--"
-            words = (f"{name}={value}" for name, value in variables.items())
-            return *AS_UNIT, "env", *words, *job, sys.executable, "model.py", at_start, in_step
+    def start(self, host, at_start, in_step, **variables):
+        job = FDSM, "run", "-n", 3, *self.where(host), "--wait-for-hosts", "3s", "--"
+        words = (f"{name}={value}" for name, value in variables.items())
+        command = *AS_UNIT, "env", *words, *job, sys.executable, "model.py", at_start, in_step
+        return self.enterContext(Background(*command))
 
-        results = [job.finish() for job in [self.enterContext(Background(*command(one))) for one in hosts]]
+    def results(self, jobs):
+        results = [job.finish() for job in jobs]
         return max(status for status, _ in results), "".join(output for _, output in results)
+
+    def launchers(self, hosts, at_start, in_step, **variables):
+        return self.results([self.start(host, at_start, in_step, **variables) for host in hosts])
 
     def setUp(self):
         super().setUp()
@@ -226,6 +330,35 @@ class OnHosts(InputTest):
         self.bring_up(5)
         Path("file").write_text("2")
         self.assert_refused(self.launchers([0, 1, 3, 4], read, ""))
+
+    def stop_on_a_cluster_that_stays_up(self, read):
+        self.bring_up(5)
+        self.where = lambda host: ["--dir", self.dir_of(host)]
+        self.assertEqual(self.launchers(range(5), read, "", END="sys.exit(3)")[0], 3)
+        Path("file").write_text("2")
+
+    def test_also_if_the_job_names_no_hosts(self):
+        self.stop_on_a_cluster_that_stays_up(read := f"rank == 2 and {READ}")
+        self.assert_refused(self.launchers([0, 1, 3, 4], read, ""))
+
+    def test_a_note_that_an_earlier_version_has_left_in_the_hosts_own_folder_counts(self):
+        self.stop_on_a_cluster_that_stays_up(read := f"rank == 2 and {READ}")
+        note, = self.folder.glob("home/fdsm/.fdsm-inputs-*-2")
+        note.rename(self.dir_of(2) / note.name)
+        self.assert_refused(self.launchers(range(5), read, ""))
+
+    def test_ranks_do_not_start_elsewhere_before_the_note_of_their_last_host_is_compared(self):
+        # That host's launcher is stopped, and so compares nothing itself.
+        read = f"rank == 2 and (Path('launcher').write_text(str(os.getppid())), {READ})"
+        drain = f"{FDSM} cluster drain --no-wait {self.prefix}3 --dir {self.dir_of(0)}"
+        meanwhile = f"echo 2 >file; {drain}; kill -STOP $(cat launcher)"
+        jobs = [self.start(host, read, "", MEANWHILE=meanwhile) for host in range(5)]
+        try:
+            while not any(words in jobs[0].output for words in ("file has changed", "total")):
+                jobs[0].await_line("")
+        finally:
+            jobs[2].process.send_signal(signal.SIGCONT)
+        self.assert_refused(self.results(jobs))
 
     def test_an_output_that_one_host_reads_and_another_writes_is_no_input(self):
         write = "block.barrier(); rank == 2 and open('file', 'a').write('x')"

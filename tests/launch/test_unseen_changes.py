@@ -1,6 +1,7 @@
 """Where a job goes on with other code or inputs, or takes its own work for such a change."""
 
 import os
+import shutil
 import sys
 import unittest
 from pathlib import Path
@@ -42,6 +43,9 @@ class ModulesAndFiles(InputTest):
         self.assertIn("restart 1", output)
         return status, steps("total", output)
 
+    def start_over(self):
+        shutil.rmtree(self.dir), os.unlink("killed"), Path("file").write_text("1")
+
     def test_one_that_is_closed_again_within_a_step_is_compared(self):
         use = LOAD.format("old/libadd.so") + "import _ctypes; _ctypes.dlclose(module._handle)"
         self.assertEqual(self.restarted("", use, "mv new/libadd.so old"), (1, []))
@@ -76,6 +80,30 @@ class ModulesAndFiles(InputTest):
         result = self.restarted("os.path.exists('more') and open('more')", "os.system('touch more')", "")
         with known_issue("own-work-ends-job"):
             self.assertEqual(result, (0, [5]))
+
+    def test_a_file_that_is_gone_should_count_unless_it_was_only_for_the_first_start(self):
+        read = "os.path.exists('file') and open('file').read()"
+        self.assertEqual(self.restarted(read, "os.system('rm -f file')", ""), (0, [5]))
+        self.start_over()
+        result = self.restarted(read, "os.system('true')", "rm file")
+        with known_issue("unseen-input-changes"):
+            self.assertEqual(result, (1, []))
+
+    def test_so_should_one_that_is_edited_while_it_is_open_for_both_unless_the_rank_does_that(self):
+        keep_open = "file = open('file', 'r+b', 0)"
+        self.assertEqual(self.restarted(keep_open, "file.write(b'2')", ""), (0, [5]))
+        self.start_over()
+        result = self.restarted(keep_open, "", "echo 2 >file")
+        with known_issue("unseen-input-changes"):
+            self.assertEqual(result, (1, []))
+
+    def test_so_should_a_module_from_another_folder_unless_that_is_the_next_phases(self):
+        load = "import ctypes; ctypes.CDLL(('old' if {} else 'new') + '/libadd.so')"
+        self.assertEqual(self.restarted("", load.format("step <= 3"), ""), (0, [5]))
+        self.start_over()
+        result = self.restarted("", load.format("os.path.isdir('old')"), "rm -r old")
+        with known_issue("unseen-library-changes"):
+            self.assertEqual(result, (1, []))
 
     def test_a_module_that_it_makes_for_each_phase_is_reused_after_a_restart(self):
         Path("model.py").write_text(PHASES)

@@ -36,8 +36,18 @@ std::array<std::uint64_t, 2> names_of(std::uint64_t job_id, const std::string& p
 }
 
 InputNote InputNote::from(const std::filesystem::path& file, std::uint64_t job_id) {
+  return read(file, job_id).value_or(InputNote{job_id});
+}
+
+Result<InputNote> InputNote::read(const std::filesystem::path& file, std::uint64_t job_id) {
+  const Result<std::string> text = read_own_file(file);
+  if (!text && text.error().code != ENOENT && text.error().code != ENOTDIR) return fail(text.error());
+  return parse(text.value_or(""), job_id);
+}
+
+InputNote InputNote::parse(const std::string& text, std::uint64_t job_id) {
   InputNote note;
-  std::istringstream words{read_own_file(file).value_or("")};
+  std::istringstream words{text};
   std::string path;
   if (!std::getline(words >> note.job_id, path) || note.job_id != job_id) return {job_id};
   for (InputFile one; words >> one.stamp >> one.digest >> one.varies >> std::quoted(path);)
@@ -45,12 +55,16 @@ InputNote InputNote::from(const std::filesystem::path& file, std::uint64_t job_i
   return note;
 }
 
-std::string InputNote::text() const {
+std::string InputNote::line_of(const std::string& path, const InputFile& file) {
   std::ostringstream words;
-  words << job_id << '\n';
-  for (const auto& [path, one] : files)
-    words << fmt::format("{} {} {:d} ", one.stamp, one.digest, one.varies) << std::quoted(path) << '\n';
+  words << fmt::format("{} {} {:d} ", file.stamp, file.digest, file.varies) << std::quoted(path) << '\n';
   return words.str();
+}
+
+std::string InputNote::text() const {
+  std::string lines = fmt::format("{}\n", job_id);
+  for (const auto& [path, one] : files) lines += line_of(path, one);
+  return lines;
 }
 
 std::filesystem::path InputNotes::note_of(std::size_t host) const {
@@ -112,7 +126,7 @@ InputChanges changes_of(const InputNote& note, const InputNotes& all,
     if (file.stamp == 0) {
       changes.appeared.push_back(path);
     } else if (file.digest == 0 || digest_of_file(path, 1) != file.digest) {
-      return {.changed = path, .appeared = {}};
+      changes.changed.push_back(path);
     }
   }
   return changes;

@@ -11,6 +11,8 @@
 #include <string>
 #include <vector>
 
+#include "system/result.h"
+
 namespace fdsm::launch {
 
 struct InputFile {
@@ -31,6 +33,10 @@ struct InputNote {
 
   /// Empty if it is of another job.
   [[nodiscard]] static InputNote from(const std::filesystem::path& file, std::uint64_t job_id);
+  /// The same, but one that is there and cannot be read is a failure.
+  [[nodiscard]] static Result<InputNote> read(const std::filesystem::path& file, std::uint64_t job_id);
+  [[nodiscard]] static InputNote parse(const std::string& text, std::uint64_t job_id);
+  [[nodiscard]] static std::string line_of(const std::string& path, const InputFile& file);
   [[nodiscard]] std::string text() const;
 };
 
@@ -46,7 +52,7 @@ struct InputNotes {
 
 /// Of files that no host knows the job to change itself. One that is gone may have been temporary.
 struct InputChanges {
-  std::string changed;  ///< The path of one that has other bytes now, or nothing.
+  std::vector<std::string> changed;  ///< Those that have other bytes now.
   /// Those that were missing. A command of the job may have made them, so they count only if they are read.
   std::vector<std::string> appeared;
 };

@@ -7,6 +7,7 @@
 #include "channel/undo_list.h"
 #include "cluster/node_count.h"
 #include "cluster/whereabouts.h"
+#include "job/core_counts.h"
 #include "job/presence.h"
 #include "launch/departure.h"
 #include "launch/inputs/input_watch.h"
@@ -14,7 +15,7 @@
 #include "launch/join/mpi_place.h"
 #include "launch/join/neighbour_watch.h"
 #include "launch/processes/address_space.h"
-#include "launch/processes/topology.h"
+#include "launch/processes/binding.h"
 #include "launch/program_digest.h"
 #include "launch/reports/job_watch.h"
 #include "launch/reports/lookout.h"
@@ -118,7 +119,28 @@ class Member {
     return stops && !told ? job::stopped_status : status;
   }
 
+  /// Of those to which MPI has bound this process. The host's other ranks may have the same.
+  Result<RankCores> take_cores() {
+    const Cores share = own_cores();
+    std::size_t count = share.count();
+    FDSM_TRY(keep_trying([&] {
+      const job::CoreCounts offered{{rank_, share.count()}};
+      return job::settle_core_counts(connection_, enlistment_.record(), offered, call_timeout_)
+          .map([&](const job::CoreCounts& counts) { return count = counts.at(rank_), std::string{}; });
+    }));
+    if (count == share.count()) return RankCores{};
+    return keep_counts(Topology{share}, std::vector(local_rank_ + 1, share),
+                       std::vector(local_rank_ + 1, count))
+        .back();
+  }
+
   Result<Exit> attend(const std::string& path) {
+    const Result<RankCores> cores = take_cores();
+    FDSM_TRY(cores);
+    FDSM_TRY(keep_trying([&]() -> Tried<std::string> {
+      if (rank_ == 0) JOB_TRY(inputs_->consult_mirror(connection_, enlistment_.record(), call_timeout_));
+      return "";
+    }));
     signals_ = take_signals();
     job_watch_.follow(enlistment_.record(), rank_ == 0);
     if (const std::string why =
@@ -129,6 +151,7 @@ class Member {
     }
     std::vector<std::string> environment = inputs_->follow();
     std::ranges::copy(environment_, std::back_inserter(environment));
+    std::ranges::copy(cores->environment, std::back_inserter(environment));
     auto spare_connection = Connection::attach(connection_.socket_path().c_str());
     if (!spare_connection) return fail(last_error());
     (void)spare_connection->call(call::Patience{true}, call_timeout_);
@@ -139,7 +162,8 @@ class Member {
                                          // Reading a terminal from another process group would stop the rank.
                                          .input = ::isatty(STDIN_FILENO) != 0 ? null_device() : STDIN_FILENO,
                                          .rank = true,
-                                         .ignored_signal = order_.stop.signal});
+                                         .ignored_signal = order_.stop.signal,
+                                         .cores = cores->cores});
     if (!process) blame_ = job::Blame::program;
     FDSM_TRY(process);
     std::array<pollfd, 2> events{{{process->fd(), POLLIN}, {signals_.get(), POLLIN}}};

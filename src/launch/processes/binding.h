@@ -21,6 +21,14 @@ struct Binding {
 /// thread or flushing a TLB on another core costs more than the work between them.
 [[nodiscard]] Binding bind_ranks(const Topology& topology, std::span<const NodeId> nodes,
                                  std::vector<Cores> masks, bool full);
+struct RankCores {
+  Cores cores;
+  std::vector<std::string> environment;
+};
+/// Makes each of a host's `shares` as large as its rank's count (see job/core_counts.h), as far as the host
+/// goes. A rank that needs other cores takes the least used ones, near its share first.
+[[nodiscard]] std::vector<RankCores> keep_counts(const Topology& topology, std::span<const Cores> shares,
+                                                 std::span<const std::size_t> counts);
 /// It has the whole cluster, and nearly a rank for each node. Between machines, a bound node that polls takes
 /// its core from the network's own work.
 [[nodiscard]] bool is_full(const Site& site, std::size_t ranks);

@@ -8,6 +8,7 @@
 #include "launch/link.h"
 #include "launch/processes/address_space.h"
 #include "launch/processes/binding.h"
+#include "launch/processes/installation.h"
 #include "launch/slurm/slurm.h"
 #include "launch/story.h"
 #include "system/files.h"
@@ -271,15 +272,15 @@ Result<Process> NodeGroup::spawn(NodeId id, bool detached) const {
   FDSM_TRY(make_private_folder(site_.folder.node(id)));
   const Fd log{::open(site_.folder.log(id).c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600)};
   if (!log) return fail_errno("cannot open " + site_.folder.log(id).string());
-  static const std::string self = std::filesystem::read_symlink("/proc/self/exe");
-  Command command{
-      .program = self,
-      .arguments = {self, "node", "--dir", site_.folder.root, "--node", std::to_string(raw(id)), "--quiet"},
-      .input = null_device(),
-      .output = log.get(),
-      .errors = log.get(),
-      .detached = detached,
-      .patient = crowds_cores(site_)};
+  const Installation& self = Installation::own();
+  Command command{.program = self.command(),
+                  .arguments = {self.name(), "node", "--dir", site_.folder.root, "--node",
+                                std::to_string(raw(id)), "--quiet"},
+                  .input = null_device(),
+                  .output = log.get(),
+                  .errors = log.get(),
+                  .detached = detached,
+                  .patient = crowds_cores(site_)};
   command.arguments.push_back(fmt::format("--move={}", site_.config.move));
   // Slurm may know a step's processes only by their parents, and would leave this one behind.
   if (static const int step = slurm::step_daemon(); detached && step != 0)

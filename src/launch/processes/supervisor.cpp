@@ -4,8 +4,9 @@
 
 #include <csignal>
 
-#include "launch/processes/binding.h"
+#include "launch/processes/installation.h"
 #include "launch/slurm/slurm.h"
+#include "launch/story.h"
 #include "record/placement.h"
 
 namespace fdsm::launch {
@@ -32,6 +33,12 @@ Supervisor::~Supervisor() {
   if (!thread_.joinable()) return;
   on_own_thread([this] { serving_ = false; });
   thread_.join();
+  std::error_code ignored;
+  if (Installation::own().is_replaced()) std::filesystem::remove_all(folder_for_library(), ignored);
+}
+
+std::filesystem::path Supervisor::folder_for_library() const {
+  return site_.folder.root / fmt::format(".fdsm-library-{}", raw(site_.host()));
 }
 
 Result<> Supervisor::listen() {
@@ -115,32 +122,59 @@ Situation Supervisor::situation() {
   return situation_;
 }
 
-Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement, RankInput input) {
+std::vector<std::uint32_t> Supervisor::ranks_here(const std::vector<NodeId>& placement) const {
+  const job::NodeSet own = job::set_of(site_.nodes);
+  std::vector<std::uint32_t> here;
+  for (std::uint32_t rank = 0; rank < placement.size(); ++rank) {
+    if (own[raw(placement[rank])]) here.push_back(rank);
+  }
+  return here;
+}
+
+Binding Supervisor::binding_for(const std::vector<NodeId>& placement) const {
+  std::vector<NodeId> nodes;
+  for (const std::uint32_t rank : ranks_here(placement)) nodes.push_back(placement[rank]);
+  if (!program().bind) return {std::vector(nodes.size(), topology_.all())};
+  return bind_ranks(topology_, nodes, slurm::masks_of_tasks(), is_full(site_, nodes.size()));
+}
+
+job::CoreCounts Supervisor::shares_of_cores(const std::vector<NodeId>& placement) const {
+  const Binding binding = binding_for(placement);
+  job::CoreCounts counts;
+  for (std::size_t local = 0; const std::uint32_t rank : ranks_here(placement))
+    counts[rank] = static_cast<std::uint16_t>(binding.ranks[local++].count());
+  return counts;
+}
+
+Result<> Supervisor::start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement,
+                                 const job::CoreCounts& counts, RankInput input) {
+  // The loader comes from the same installation as its library.
+  if (input.command.empty()) {
+    const auto kept = Installation::own().environment(folder_for_library());
+    if (kept) std::ranges::copy(*kept, std::back_inserter(input.environment));
+    if (!kept) say("fdsm has been replaced, and ranks get the new library: {}", kept.error().message);
+  }
   Result<> result;
   on_own_thread([&] {
     ranks_.kill_all();
     ranks_.forget_exits();
     for (const NodeId node : site_.nodes) deaths_before_ranks_[node] = nodes_.deaths(node);
     nodes_.end_unreachable();
-    std::vector<std::uint32_t> here;
-    std::vector<NodeId> their_nodes;
-    for (std::uint32_t rank = 0; rank < placement.size(); ++rank) {
-      if (!deaths_before_ranks_.contains(placement[rank])) continue;
-      here.push_back(rank);
-      their_nodes.push_back(placement[rank]);
-    }
     const bool binds = program().bind;
-    const Binding binding =
-        bind_ranks(topology_, their_nodes, slurm::masks_of_tasks(), is_full(site_, here.size()));
+    const Binding binding = binding_for(placement);
     for (const NodeId node : binds ? site_.nodes : std::vector<NodeId>{})
       nodes_.bind(node, binding.nodes.contains(node) ? binding.nodes.at(node) : topology_.all());
+    const std::vector<std::uint32_t> here = ranks_here(placement);
+    std::vector<std::size_t> due;
+    for (const std::uint32_t rank : here) due.push_back(counts.at(rank));
+    const std::vector<RankCores> given = keep_counts(topology_, binding.ranks, due);
     for (std::uint32_t local = 0; local < here.size() && result && stop_signal_ == 0; ++local) {
       ticket.rank = here[local];
-      result = ranks_.start(
-          ticket, local, their_nodes[local],
-          std::exchange(
-              input, {.standard = null_device(), .environment = input.environment, .command = input.command}),
-          binds ? binding.ranks[local] : Cores{}, binds && crowds_cores(site_));
+      RankInput own = std::exchange(
+          input, {.standard = null_device(), .environment = input.environment, .command = input.command});
+      std::ranges::copy(given[local].environment, std::back_inserter(own.environment));
+      result = ranks_.start(ticket, local, placement[ticket.rank], own, given[local].cores,
+                            binds && crowds_cores(site_));
     }
   });
   return result;

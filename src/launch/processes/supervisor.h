@@ -4,6 +4,8 @@
 #include <future>
 #include <thread>
 
+#include "job/core_counts.h"
+#include "launch/processes/binding.h"
 #include "launch/processes/nodes.h"
 #include "launch/processes/ranks.h"
 #include "launch/processes/topology.h"
@@ -49,15 +51,24 @@ class Supervisor {
   void on_stop(std::function<void()> handler);
 
   // For one thread. The situation is up to date when they return.
-  /// Starts the ranks that `placement` puts on this host's nodes. The first of them gets `input`.
+  /// How many cores this host would give to each of the ranks that `placement` puts on its nodes.
+  [[nodiscard]] job::CoreCounts shares_of_cores(const std::vector<NodeId>& placement) const;
+  /// Starts those ranks, with so many cores. The first of them gets `input`.
   [[nodiscard]] Result<> start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement,
-                                     RankInput input);
+                                     const job::CoreCounts& counts, RankInput input);
+  [[nodiscard]] Result<> start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement,
+                                     RankInput input) {
+    return start_ranks(ticket, placement, shares_of_cores(placement), std::move(input));
+  }
   void start_stand_in(const job::Ticket& ticket, NodeId node);
   /// And their stand-ins.
   void kill_ranks();
   void await_no_ranks(Duration patience);
 
  private:
+  [[nodiscard]] std::filesystem::path folder_for_library() const;
+  [[nodiscard]] std::vector<std::uint32_t> ranks_here(const std::vector<NodeId>& placement) const;
+  [[nodiscard]] Binding binding_for(const std::vector<NodeId>& placement) const;
   Result<> listen();
   void serve();
   void on_signal();
