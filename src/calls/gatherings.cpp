@@ -246,6 +246,9 @@ bool Processes::puts_sections_off(ProcessId id, std::uint32_t thread) const {
   const Process& process = processes_.at(id);
   if (!planted("section-begins-in-own-checkpoint") && puts_own_sections_off(id) && !in_section(id, thread))
     return true;
+  // A load waits for the sections that have begun. A later one could read before it, and write afterwards.
+  if (context_.era.block.now == Block::loading && process.attempt == 0 && !loads(id) && !in_section(id))
+    return true;
   // A nested lock is part of a section that has begun, on whichever handle.
   if (process.attempt != 0 && checkpoints_.awaits_sections()) return !in_section(id, thread);
   return (coherence_.local().frozen() || process.held) && !in_section(id);

@@ -86,16 +86,16 @@ class Dump {
     return true;
   }
 
-  /// Deals with a cluster that has lost shards for good. False if that makes no difference to this dump.
+  /// Deals with a cluster that has lost shards or pages. False if that makes no difference to this dump.
   Result<bool> try_despite_loss() {
     const ClusterFolder folder{options_.dir};
     const auto config = load_cluster(folder);
     FDSM_TRY(config);
     const auto forgotten = std::ranges::count(config->hosts, true, &HostConfig::lost);
-    if (static_cast<std::size_t>(forgotten) <= keeper_count - quorum) return false;
+    if (!options_.salvage && static_cast<std::size_t>(forgotten) <= keeper_count - quorum) return false;
     const auto health = survey(folder, *config, {});
     FDSM_TRY(health);
-    if (health->lost.empty()) return false;
+    if (health->lost.empty() && health->copyless.empty()) return false;
     for (const DumpTarget& target : targets_) {
       if (auto salvaged = try_despite_loss(target, *health, *config); salvaged != false) return salvaged;
     }
@@ -120,21 +120,24 @@ class Dump {
     const std::string header = header_of(target, *array);
     const dump::Extent extent = extent_of(*array, header);
     const auto [first, end] = *array ? (*array)->bounds() : std::pair{extent.in_block, extent.bytes};
-    const auto lost = lost_ranges(health, config, {first, end});
+    auto lost = lost_ranges(health, config, {first, end});
+    const char* const cause = lost.empty() ? "have no good copy" : "went with three forgotten keepers";
+    if (options_.salvage) {
+      std::ranges::copy(unreadable_ranges(session_.cluster(), {first, end}), std::back_inserter(lost));
+      std::ranges::sort(lost, {}, &ByteRange::begin);
+    }
     if (lost.empty()) return false;
     if (targets_.size() > 1)
-      return fail(
-          fmt::format("{} went with three forgotten keepers; dump the arrays one at a time", describe(lost)));
+      return fail(fmt::format("{} {}; dump the arrays one at a time", describe(lost), cause));
     if (*array && (*array)->tiled()) {
       return fail(
-          fmt::format("{} went with three forgotten keepers, and the array is tiled. --salvage --format raw, "
+          fmt::format("{} {}, and the array is tiled. --salvage --format raw, "
                       "without --array, copies the rest of the block",
-                      describe(lost)));
+                      describe(lost), cause));
     }
     if (!options_.salvage || target.format == Format::image) {
-      return fail(fmt::format(
-          "{} went with three forgotten keepers. --salvage, with --format raw or --array, copies the rest",
-          describe(lost)));
+      return fail(fmt::format("{} {}. --salvage, with --format raw or --array, copies the rest",
+                              describe(lost), cause));
     }
     auto file = dump::OutputFile::create(target.file);
     FDSM_TRY(file);

@@ -7,6 +7,7 @@
 #include "arrays/stamp.h"
 #include "arrays/tiled.h"
 #include "cli/load_plan.h"
+#include "cli/lost_shards.h"
 #include "cli/progress.h"
 #include "config/config.h"
 #include "dump/step.h"
@@ -48,18 +49,16 @@ class Loader {
     FDSM_TRY(take(job::finish_restore(session_.connection(), record_, timeout())));
     FDSM_TRY(whole_ ? check_names() : check_the_rest());
     FDSM_TRY(now_.file.check_unchanged());
-    const auto hold_locks = [&] {
-      return in_words(job::hold_locks(session_.connection(), plan_.broken_locks, timeout()));
-    };
-    // They are only tried here, since prepare() cannot take its checkpoint with a lock.
-    FDSM_TRY(hold_locks());
-    job::give_locks_back(session_.connection(), plan_.broken_locks, timeout());
+    // Sections can end unharmed only now. A restore takes their locks away instead.
+    if (whole_ || !options_.restore) FDSM_TRY(await_sections(/*is_closed=*/false));
     FDSM_TRY(prepare());
     if (record_.attempt != planned.attempt) return fail("a job has started meanwhile");
+    FDSM_TRY(check_damage());
     job::CancelLoad cancel{.found = record_.block.now, .target = record_.load.target};
     if (has_way_back_ && !record_.has_checkpoint) cancel.before_checkpoint = record_.contents;
     FDSM_TRY(close_block());
     // Others could write, and create arrays, until now.
+    const auto hold_locks = [&] { return await_sections(/*is_closed=*/true); };
     if (const Result<> known = check_names().and_then([&] { return find_step(); }).and_then(hold_locks);
         !known) {
       cancel.seen = seen();
@@ -175,6 +174,42 @@ class Loader {
       FDSM_TRY(take(job::read_record(session_.connection(), timeout())));
     }
     return {};
+  }
+
+  /// Waits for programs to leave their locks' sections. None begins once the block is closed, so it then
+  /// returns with none under way, and holds the image's broken locks.
+  Result<> await_sections(bool is_closed) {
+    Connection& connection = session_.connection();
+    std::set wanted(plan_.broken_locks.begin(), plan_.broken_locks.end());
+    // Only a lock's next holder finds out whether its last one is alive, so dead ones are listed too.
+    for (std::vector<std::uint32_t> held;;) {
+      auto in_use = in_words(job::broken_locks(connection, {}, UINT32_MAX, timeout()));
+      FDSM_TRY(in_use);
+      wanted.merge(*in_use);
+      if (wanted.size() == held.size()) break;
+      job::give_locks_back(connection, held, timeout());
+      held.assign(wanted.begin(), wanted.end());
+      FDSM_TRY(in_words(job::hold_locks(connection, held, timeout())));
+      // Otherwise it looks again, since a section may have gone on under another lock.
+      if (!is_closed) break;
+    }
+    if (is_closed) {
+      for (const std::uint32_t id : plan_.broken_locks) wanted.erase(id);
+    }
+    job::give_locks_back(connection, std::vector(wanted.begin(), wanted.end()), timeout());
+    return {};
+  }
+
+  /// A write waits for its page's old bytes, and would keep the block closed for as long.
+  [[nodiscard]] Result<> check_damage() const {
+    const ByteRange written = whole_ ? ByteRange{0, session_.block_bytes()}
+                                     : ByteRange{plan_.copy.in_block, plan_.copy.in_block + plan_.copy.bytes};
+    const auto damaged = unreadable_ranges(session_.cluster(), written);
+    if (damaged.empty()) return {};
+    return fail(
+        describe(damaged) +
+        " have no good copy, and cannot be written. Save the rest with `fdsm dump --salvage`, and load "
+        "into a new cluster, or after `fdsm run --fresh`");
   }
 
   Result<> close_block() {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 namespace fdsm::cli {
 namespace {
 
@@ -29,6 +31,29 @@ std::vector<ByteRange> copyless_ranges(const Health& health, const ClusterConfig
   std::vector<ByteRange> ranges;
   for (const PageId page : health.copyless)
     append(ranges, {raw(page) * page_size, std::min(config.size, (raw(page) + 1) * page_size)});
+  return ranges;
+}
+
+std::vector<ByteRange> unreadable_ranges(dump::Cluster cluster, ByteRange within) {
+  const Answer survey = cluster.connection.call(call::Survey{}, cluster.timeout);
+  const auto* const health = std::get_if<Health>(&survey.report);
+  if (health == nullptr) return {};
+  std::vector<ByteRange> parts;
+  std::vector<Call> reads;
+  for (const PageId page : std::set(health->copyless.begin(), health->copyless.end())) {
+    const ByteRange part{std::max(within.begin, raw(page) * page_size),
+                         std::min(within.end, (raw(page) + 1) * page_size)};
+    if (part.begin >= part.end) continue;
+    parts.push_back(part);
+    reads.emplace_back(call::Read{page});
+  }
+  // Keepers try a damaged copy again every lease.
+  const auto patience = std::chrono::ceil<Timeout>(2 * cluster.connection.lease());
+  const std::vector<Answer> answers = cluster.connection.call_all(reads, patience);
+  std::vector<ByteRange> ranges;
+  for (std::size_t index = 0; index < answers.size(); ++index) {
+    if (answers[index].outcome != Outcome::ok) append(ranges, parts[index]);
+  }
   return ranges;
 }
 

@@ -18,6 +18,9 @@ struct ByteRange {
                                                  ByteRange within = {0, Layout::max_block_bytes});
 /// The same, for the block's pages that have no good copy.
 [[nodiscard]] std::vector<ByteRange> copyless_ranges(const Health& health, const ClusterConfig& config);
+/// The same, for those of them that cannot be read now. Others have only lost an earlier version. Empty if
+/// the node does not answer a survey.
+[[nodiscard]] std::vector<ByteRange> unreadable_ranges(dump::Cluster cluster, ByteRange within);
 /// The control pages are among what is lost.
 [[nodiscard]] inline bool names_are_lost(const Health& health) {
   return !health.lost.empty() && health.lost.front() == ShardId{0};

@@ -58,9 +58,8 @@ Tried<> hold_locks(Connection& holder, std::span<const std::uint32_t> all, Timeo
     give_locks_back(holder, {locks.begin(), next}, timeout);
     if (next == locks.begin() ||
         (timeout != Timeout{} && std::chrono::steady_clock::now() - began >= timeout)) {
-      return refuse("lock " + std::to_string(*next) +
-                    " must be marked as having lost its holder, and a program holds it, or the cluster is "
-                    "out of reach");
+      return refuse("a load waits for lock " + std::to_string(*next) +
+                    ", and a program holds it, or the cluster is out of reach");
     }
     std::iter_swap(locks.begin(), next);
     next = locks.begin();

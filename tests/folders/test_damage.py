@@ -10,11 +10,13 @@ from collections.abc import Callable
 from pathlib import Path
 from unittest import mock
 
+from known_issue import known_issue
 from user import BUILD, FDSM, UserTest, attempt, cluster, python_on, run
 
 PAGE = 4096
 OFFSET = 40 * PAGE
 DATA = f"__import__('random').Random(1).randbytes({PAGE})"
+OTHERS = f"__import__('random').Random(2).randbytes({30 * PAGE})"
 
 
 class Damage(UserTest):
@@ -93,18 +95,46 @@ class Damage(UserTest):
         with cluster(self.dir):
             self.use(f"assert block.read({OFFSET}, {PAGE}) == {DATA}")
 
-    def test_wide_damage_in_all_five_stopped_nodes_costs_only_a_page_that_lay_in_all_of_it(self) -> None:
-        others = f"__import__('random').Random(2).randbytes({30 * PAGE})"
+    def damage_one_page(self) -> None:
         with cluster(self.dir, 5, "4M"):
-            self.use(f"block.write({OFFSET}, b'older'); block.write(0, {others})")
+            self.use(f"block.write({OFFSET}, b'older'); block.write(0, {OTHERS})")
         with cluster(self.dir):
             self.use(f"block.write({OFFSET}, {DATA})")
         for log, at in self.copies():
             # The second start began this segment, so it also has the shards' seals and records.
             self.flip([(log, at >> 20 << 20)], 1 << 20)
+
+    def test_wide_damage_in_all_five_stopped_nodes_costs_only_a_page_that_lay_in_all_of_it(self) -> None:
+        self.damage_one_page()
         with cluster(self.dir):
             self.await_damaged([{"offset": OFFSET, "bytes": PAGE}])
-            self.use(f"assert block.read(0, {30 * PAGE}) == {others}")
+            self.use(f"assert block.read(0, {30 * PAGE}) == {OTHERS}")
+
+    def test_the_rest_can_be_salvaged_and_a_load_over_that_page_is_refused(self) -> None:
+        self.damage_one_page()
+        saved, options = self.folder / "saved", ("--dir", self.dir, "--format", "raw", "--timeout", "20s")
+        with cluster(self.dir):
+            self.await_damaged([{"offset": OFFSET, "bytes": PAGE}])
+            run(FDSM, "dump", "--salvage", *options, saved)
+            others = random.Random(2).randbytes(30 * PAGE)
+            self.assertTrue(saved.read_bytes().rstrip(b"\0") == others.ljust(OFFSET, b"\0") + b"\xff" * PAGE)
+            status, output = attempt(FDSM, "load", *options, saved)
+            self.assertEqual((status, "no good copy" in output), (1, True), output)
+            self.use(f"assert block.read(0, {30 * PAGE}) == {OTHERS}")
+
+    def test_the_lock_of_a_process_that_has_tried_to_write_that_page_passes_on(self) -> None:
+        self.damage_one_page()
+        with cluster(self.dir):
+            self.await_damaged([{"offset": OFFSET, "bytes": PAGE}])
+            self.use(f"""
+block.lock(7).acquire()
+block.set_timeout(1)
+try:
+    block.write({OFFSET}, b"new")
+except (fdsm.Unknown, fdsm.Unavailable):
+    os._exit(0)""")
+            with known_issue("write-to-damaged-page-stays"):
+                self.use("block.set_timeout(10); block.lock(7, repair=lambda: None).acquire()")
 
     def test_wide_damage_at_other_places_in_all_five_stopped_nodes_costs_nothing(self) -> None:
         pages = f"__import__('random').Random(2).randbytes({1000 * PAGE})"
