@@ -29,13 +29,13 @@ Result<> send_with_files(int socket, std::span<const std::byte> message, std::sp
   return {};
 }
 
-Result<Received> receive_with_files(int socket, std::span<std::byte> message) {
+Result<Received> receive_with_files(int socket, std::span<std::byte> message, std::size_t most_files) {
   Control control;
   iovec data{.iov_base = message.data(), .iov_len = message.size()};
   msghdr header{.msg_iov = &data,
                 .msg_iovlen = 1,
                 .msg_control = control.bytes.data(),
-                .msg_controllen = control.bytes.size()};
+                .msg_controllen = std::min(control.bytes.size(), CMSG_LEN(most_files * sizeof(int)))};
   const ssize_t length = ::recvmsg(socket, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (length < 0) return fail_errno("cannot receive");
   Received received{.length = static_cast<std::size_t>(length)};

@@ -71,7 +71,9 @@ struct Received {
   std::vector<Fd> files;
 };
 
-/// Never blocks: the error's code is EAGAIN if nothing has arrived.
-[[nodiscard]] Result<Received> receive_with_files(int socket, std::span<std::byte> message);
+/// Never blocks: the error's code is EAGAIN if nothing has arrived. Files beyond `most_files` are never
+/// opened.
+[[nodiscard]] Result<Received> receive_with_files(int socket, std::span<std::byte> message,
+                                                  std::size_t most_files = Welcome::file_count + 1);
 
 }  // namespace fdsm

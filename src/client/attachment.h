@@ -118,11 +118,16 @@ inline int given_null(const std::string& function) {
   return fail(Outcome::invalid, function + " was given a null pointer");
 }
 
-/// Runs `body(attachment)`, which returns a code of the C API.
+/// Runs `body(attachment)`, which returns a code of the C API and leaves the attachment alive. Only here does
+/// the process count as told of lost stores, since other fenced requests may never come to the program's
+/// eyes.
 template <class Body>
 int with_attachment(fdsm_t* dsm, Body&& body) noexcept {
   if (dsm == nullptr) return fail(Outcome::invalid, "the handle is NULL");
-  return without_exceptions([&] { return body(*static_cast<Attachment*>(dsm)); });
+  Attachment& self = *static_cast<Attachment*>(dsm);
+  const int code = without_exceptions([&] { return body(self); });
+  if (code == FDSM_FENCED) family::settle(self.link->channel(), self.link->channel().lost);
+  return code;
 }
 
 /// The same, for a call that makes several requests.

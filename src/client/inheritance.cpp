@@ -1,6 +1,5 @@
 #include "client/inheritance.h"
 
-#include <linux/close_range.h>
 #include <pthread.h>
 #include <sys/syscall.h>
 
@@ -42,23 +41,13 @@ thread_local std::optional<thread_timers::HeldSignals> signals;
   if (due) unchecked_syscall(SYS_munmap, {block_address, bytes});
 });
 
-/// Many children close every descriptor. This thread, and those that it starts, get a table of their own,
-/// which holds none of the program's files open. False if the system forbids that.
-bool leave_descriptors() {
-  const auto close = [](unsigned first, unsigned last, unsigned flags) {
-    return unchecked_syscall(SYS_close_range, {first, last, flags}) == 0;
-  };
-  const int kept = family::descriptor();
-  if (!close(static_cast<unsigned>(kept + 1), UINT_MAX, CLOSE_RANGE_UNSHARE)) return false;
-  if (kept > 0) close(0, static_cast<unsigned>(kept - 1), 0);
-  return true;
-}
-
 // Its parent has been ended for that, and so would it have been a moment later.
-void end_after_a_loss(const NodeLink& link) {
-  if (link.node_start() != estate.node_start ||
+void end_after_a_loss(NodeLink& link) {
+  if (link.member().fence_if_behind() || link.node_start() != estate.node_start ||
       link.channel().stores_safe_since.load() != estate.stores_safe_since)
-    end_process("it is a child of fork, and its parent's node has restarted or lost stores");
+    end_process(
+        "it is a child of fork, and its parent's node has restarted or lost stores, or a restore has undone "
+        "them");
 }
 
 /// Null on failure, with the cause in last_error().
@@ -70,8 +59,10 @@ Attachment* claim(NodeLink::Role role) {
   auto attachment = std::make_unique<Attachment>(std::move(link));
   // The child of a rank is a part of that rank, so it may store, and it ends with the attempt.
   attachment->place = std::make_unique<Place>();
-  if (estate.of_rank && join_parents_job(*attachment) != FDSM_OK) return nullptr;
-  attachment->mapping = Mapping::create(*attachment->link, attachment->views, {}, outcome);
+  if (!estate.of_rank || join_parents_job(*attachment) == FDSM_OK)
+    attachment->mapping = Mapping::create(*attachment->link, attachment->views, {}, outcome);
+  // It has its parent's pointers, and makes no call that could tell it.
+  if (attachment->link->channel().fenced) attachment->link->end();
   return attachment->mapping ? attachment.release() : nullptr;
 }
 
@@ -86,7 +77,8 @@ void map_in_child() {
   auto& ender = *new LibraryThread;
   const auto done = std::make_shared<std::atomic<std::uint32_t>>(0);
   const auto started = claimant.start("fdsm-heir", [done] {
-    const bool apart = leave_descriptors();
+    // Many children close every descriptor.
+    const bool apart = leave_descriptors({family::descriptor()});
     const auto work = [&] {
       claimed = claim(apart ? NodeLink::Role::heir : NodeLink::Role::member);
       return claimed != nullptr ? FDSM_OK : FDSM_UNAVAILABLE;
@@ -127,7 +119,7 @@ Attachment* handle() { return claimed; }
 
 bool is_heir() { return heir; }
 
-void check_estate(const NodeLink& link) {
+void check_estate(NodeLink& link) {
   if (unclaimed && link.node() == estate.node && link.cluster_name() == estate.plate.cluster)
     end_after_a_loss(link);
 }

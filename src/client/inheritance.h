@@ -17,7 +17,7 @@ namespace inheritance {
 void bequeath(const NodeLink& link);
 /// Ends a child of fork if its first mapping, in `fork` or later, may lack its parent's stores. Call it once
 /// the node knows of the mapping, and so fences the process for any later loss.
-void check_estate(const NodeLink& link);
+void check_estate(NodeLink& link);
 /// A parent of this process had the block mapped when it forked.
 [[nodiscard]] bool is_heir();
 

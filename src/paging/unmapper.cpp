@@ -12,7 +12,8 @@
 namespace fdsm {
 namespace {
 
-constexpr long sys_pidfd_open = 434;
+/// PIDFD_SELF, which old headers lack. A real descriptor could become one of the program's.
+constexpr int pidfd_self = -10000;
 constexpr long sys_process_madvise = 440;
 constexpr std::size_t runs_a_call = 64;
 
@@ -54,8 +55,6 @@ void Unmapper::unmap(Unmaps& unmaps) {
 }
 
 bool Unmapper::unmap(std::span<const PageRun> runs) {
-  if (!std::exchange(opened_, true))
-    self_.reset(static_cast<int>(std::max(raw_call(sys_pidfd_open, ::getpid(), 0), -1L)));
   while (!runs.empty()) {
     std::array<iovec, runs_a_call> room;  // NOLINT(*-member-init): filled next.
     const std::span ranges{room.data(), std::min(room.size(), runs.size())};
@@ -66,10 +65,9 @@ bool Unmapper::unmap(std::span<const PageRun> runs) {
       bytes += static_cast<long>(range.iov_len);
       runs = runs.subspan(1);
     }
-    if (self_ &&
-        raw_call(sys_process_madvise, self_.get(), ranges.data(), ranges.size(), unmap_advice, 0) != bytes)
-      self_.reset();
-    for (const iovec& range : self_ ? std::span<iovec>{} : ranges) {
+    batches_ = batches_ && raw_call(sys_process_madvise, pidfd_self, ranges.data(), ranges.size(),
+                                    unmap_advice, 0) == bytes;
+    for (const iovec& range : batches_ ? std::span<iovec>{} : ranges) {
       if (raw_call(SYS_madvise, range.iov_base, range.iov_len, unmap_advice) != 0) return false;
     }
   }

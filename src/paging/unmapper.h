@@ -5,7 +5,6 @@
 #include <span>
 
 #include "channel/unmaps.h"
-#include "system/fd.h"
 
 namespace fdsm {
 
@@ -29,9 +28,8 @@ class Unmapper {
   void unmap(Unmaps& unmaps);
 
   std::uintptr_t base_;
-  Fd self_;  ///< Closed if the kernel cannot unmap several runs in one call, as before Linux 6.13.
   std::uint64_t asked_ = 0;  ///< When it began. Later runs are for the next meeting.
-  bool opened_ = false;
+  bool batches_ = true;  ///< False if the kernel cannot unmap several runs in one call, as before Linux 6.15.
   std::mutex busy_;
 };
 

@@ -108,14 +108,29 @@ TEST(Alias, ARankThatClosesItsDescriptorsStoresNothingMore) {
   Child rank{[&] {
     Frames frames;
     frames.import();
-    // Its thread ends the process if it looks now, and otherwise at the next store to a revoked frame.
-    *refused = true;
     ::close_range(frames.file.get() + 1, ~0U, 0);
     *refused = !frames.alias.intact();
     frames.lose_import();
   }};
   EXPECT_ENDS(rank, Child::killed);
   EXPECT_TRUE(*refused && rank.errors().find(closed_files) != std::string::npos) << rank.errors();
+}
+
+TEST(Alias, ClosingTheDescriptorsOpensNoRevokedFrameToACopyUnderWay) {
+  for (int round = 0; round < 50; ++round) {
+    const Shared<std::atomic<bool>> held;
+    Child rank{[&] {
+      Frames frames;
+      frames.import();
+      frames.revoke();
+      frames.put(3);
+      // As another thread may, after this one has found them intact.
+      ::close_range(frames.file.get() + 1, ~0U, 0);
+      *held = !frames.fill(4) && frames.are(3);
+    }};
+    EXPECT_ENDS(rank, Child::killed);
+    ASSERT_TRUE(*held) << "round " << round;
+  }
 }
 
 }  // namespace

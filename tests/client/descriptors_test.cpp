@@ -85,5 +85,21 @@ TEST(Descriptors, FilesThatHaveTakenTheLibrarysNumbersAreLeftAlone) {
   EXPECT_SUCCEEDS(program);
 }
 
+TEST(Descriptors, NorIsAFileClosedThatHasTakenAnyOneOfThem) {
+  const LocalCluster cluster;
+  for (int taken = 0; taken < 8; ++taken) {
+    Child program{[&] {
+      const int results = ::memfd_create("results", 0);
+      fdsm_t* dsm = nullptr;
+      REQUIRE(fdsm_attach(cluster.socket(0).c_str(), &dsm) == FDSM_OK);
+      const int number = results + 1 + taken;
+      REQUIRE(::dup2(results, number) == number);
+      fdsm_detach(dsm);
+      REQUIRE(::fcntl(number, F_GETFD) == 0);
+    }};
+    EXPECT_SUCCEEDS(program);
+  }
+}
+
 }  // namespace
 }  // namespace fdsm::test

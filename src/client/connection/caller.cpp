@@ -58,6 +58,10 @@ bool has_effects(Kind kind) {
          kind != Kind::counter && kind != Kind::report;
 }
 
+bool may_confirm_stores(Kind kind) {
+  return kind == Kind::modify || kind == Kind::unlock || kind == Kind::collective || kind == Kind::command;
+}
+
 const char* why_invalid(Kind kind) {
   switch (kind) {
     case Kind::unlock:
@@ -292,6 +296,12 @@ Reply Caller::await() {
   const Reply reply = holds_slot_ ? slot.reply : give_up(flight);
   count_change(flight.kind);
   ++collected_;
+  if (reply.outcome == Outcome::ok && may_confirm_stores(flight.kind) && link_.member().fence_if_behind()) {
+    if (flight.kind == Kind::command || link_.must_end_on_loss())
+      return {.outcome = explain(Outcome::fenced, flight.kind)};
+    return {.outcome = explain(Outcome::unknown, flight.kind,
+                               "its family has lost stores; the call may have taken effect")};
+  }
   if (reply.vouches) Confirmation::note(link_, link_.channel().vouched[flight.slot]);
   if (reply.outcome != Outcome::ok) {
     const bool has_cause = reply.length != 0;
@@ -377,7 +387,6 @@ Outcome Caller::explain(Outcome outcome, Kind kind, std::string_view from_node) 
     return outcome;
   }
   if ((outcome == Outcome::fenced || link_.lost_) && link_.must_end_on_loss()) link_.end();
-  if (outcome == Outcome::fenced) family::settle(link_.channel(), link_.channel().lost);
   if (outcome == Outcome::fenced || link_.lost_) held_locks::told_of_loss();
   if (outcome == Outcome::holder_died) {
     fail(outcome, "the lock's last holder died inside it");

@@ -46,6 +46,7 @@ struct Record {
   Ledger ledger;
   std::uint64_t name;
   std::atomic<bool> stores_unseen;  ///< Some member's stores are not in the ledger.
+  std::atomic<Time> orphaned;       ///< Names the latest stores whose node was found to have gone.
   Home home;
   std::atomic<std::size_t> used;
   std::array<Entry, 16384> entries;
@@ -232,6 +233,12 @@ bool has_ended(const Home& home, const NodeLink& link) {
   return errno == ECONNREFUSED || home.pid == 0 || (::kill(home.pid, 0) != 0 && errno == ESRCH);
 }
 
+/// The family's stores have lost their node. Those that are not in the ledger get a name there.
+void note_orphans(Record& family) {
+  if (family.stores_unseen) raise_to(family.ledger.stored, family.ledger.settled.load() + Duration{1});
+  raise_to(family.orphaned, family.ledger.stored);
+}
+
 tl::unexpected<Error> refuse(const std::string& cause, const std::string& remedy) {
   return fail(cause +
               ". A process that maps the block or takes locks has all its handles on one node, and so have "
@@ -265,7 +272,11 @@ Result<> Member::enter(Fd offered) {
   entry_->node = raw(link_.node());
   entry_->thread = ::gettid();
   FDSM_TRY(check_others());
-  if (link_.channel().came_after_loss) move_home(family.home, link_);
+  // Each member tells the node for itself, since any may be the first that it hears from, and have no file.
+  if (family.orphaned.load() > family.ledger.settled.load()) {
+    link_.channel().came_after_loss = true;
+    move_home(family.home, link_);
+  }
   stored_before_ = family.ledger.stored;
   const std::array token{Enclosure::ledger};
   if (const std::array files{descriptor()}; files[0] >= 0)
@@ -291,7 +302,7 @@ Result<> Member::check_others() {
   }
   // Afterwards, since a member's stores are noted before it ends.
   if (!has_stores() || family.home.node_start == link_.node_start()) return {};
-  if (has_ended(family.home, link_)) return link_.channel().came_after_loss = true, Result<>{};
+  if (has_ended(family.home, link_)) return note_orphans(family), Result<>{};
   return refuse("this process or its family has unconfirmed stores on the node at " +
                     std::string{family.home.socket.data()},
                 "attach there and detach first");
@@ -334,9 +345,14 @@ void Member::detached() const {
 
 void Member::catch_up() const {
   if (held_locks::any_lost()) link_.channel().fence("it has lost a lock that it took through another handle");
-  if (!has_missed_a_loss()) return;
-  link_.channel().lost = record.load()->ledger.lost.load();
+  fence_if_behind();
+}
+
+bool Member::fence_if_behind() const {
+  if (!counted_ || !has_missed_a_loss()) return false;
+  raise_to(link_.channel().lost, record.load()->ledger.lost);
   link_.channel().fence("its family lost stores that it had not synced");
+  return true;
 }
 
 bool Member::owes_answer() const {

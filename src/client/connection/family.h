@@ -37,9 +37,13 @@ class Member {
   /// Before the link's first request, and on its own thread: the link counts for as long as that lives.
   /// `offered` is the file that the node has kept for this process, if any.
   [[nodiscard]] Result<> enter(Fd offered);
-  /// At the end of an attach. A process that has stored hears of a loss even if it had no handle then, and
-  /// another member has been told: this fences the link. So does a lost lock of which it has not been told.
+  /// At the end of an attach. Fences the link for lost stores or locks of which the process has not been
+  /// told.
   void catch_up() const;
+  /// Fences the link, and returns true, if the family has lost stores and this process has not been told. A
+  /// node fences only the links that have made a request, and forgets the loss once any member has been told.
+  /// So this comes after a link's first request, and before any answer that confirms stores is believed.
+  bool fence_if_behind() const;  // NOLINT(modernize-use-nodiscard)
   /// Before a mapping or a lock. It keeps the family from other nodes for as long as the link counts.
   [[nodiscard]] Result<> tie();
   /// The node notes neither a rank's stores, nor those of a family that could not give it the file. Such a

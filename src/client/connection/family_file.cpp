@@ -45,7 +45,9 @@ void mark_as_member(int file) {
 
 int kept_by_exec() {
   for (const fs::path& path : files_of("/proc/self")) {
-    if (const int file = std::stoi(path.filename()); is_marked(file, ::getpid())) return file;
+    // The others are those that a node has just offered, and have their owners.
+    const int file = std::stoi(path.filename());
+    if (::fcntl(file, F_GETFD) == 0 && is_marked(file, ::getpid())) return file;
   }
   return -1;
 }

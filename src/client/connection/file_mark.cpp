@@ -1,11 +1,17 @@
 #include "client/connection/file_mark.h"
 
+#include <linux/close_range.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <cerrno>
+#include <climits>
+#include <set>
 
 #include "client/connection/process.h"
+#include "system/raw_call.h"
 
 namespace fdsm {
 
@@ -45,7 +51,7 @@ Entry* claim_entry() {
 
 FileMark::FileMark(int fd) : fd_(fd) {
   struct stat status{};
-  ::fstat(fd, &status);
+  if (fd >= 0) ::fstat(fd, &status);
   device_ = status.st_dev;
   inode_ = status.st_ino;
 }
@@ -53,6 +59,36 @@ FileMark::FileMark(int fd) : fd_(fd) {
 bool FileMark::intact() const {
   const FileMark now{fd_};
   return now.device_ == device_ && now.inode_ == inode_;
+}
+
+KeptFd& KeptFd::operator=(KeptFd&& other) noexcept {
+  reset();
+  mark_ = std::exchange(other.mark_, {});
+  return *this;
+}
+
+int KeptFd::get() const {
+  const int before = errno;
+  const bool is_ours = mark_.intact();
+  errno = before;
+  return is_ours ? mark_.fd() : -1;
+}
+
+void KeptFd::reset(int fd) {
+  // The same file may have got the same number again.
+  if (const int old = get(); old >= 0 && old != fd) ::close(old);
+  mark_ = FileMark{Fd{fd}.release()};
+}
+
+bool leave_descriptors(std::initializer_list<int> kept) {
+  std::set<int> sorted{kept};
+  sorted.insert(-1);
+  if (raw_call(SYS_close_range, *sorted.rbegin() + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) != 0) return false;
+  for (int first = 0; const int fd : sorted) {
+    if (fd > first) raw_call(SYS_close_range, first, fd - 1, 0);
+    first = fd + 1;
+  }
+  return true;
 }
 
 KeptFromChildren::KeptFromChildren(int fd) : entry_(claim_entry()) {

@@ -39,14 +39,17 @@ Result<Fd> connect_to(const std::string& path, Timeout patience) {
   return socket;
 }
 
+/// Closing a spare descriptor of the family's file would take the process's mark away, so that file is
+/// received only if it is wanted.
 Result<std::vector<Fd>> receive_welcome(int socket, const std::string& path, Timeout patience,
-                                        Welcome& welcome) {
+                                        Welcome& welcome, bool wants_ledger = false) {
   pollfd wanted{.fd = socket, .events = POLLIN};
   while (::poll(&wanted, 1, patience == Timeout{} ? -1 : static_cast<int>(patience.count())) < 0 &&
          errno == EINTR) {
   }
   welcome.magic = 0;
-  auto received = receive_with_files(socket, std::as_writable_bytes(std::span{&welcome, 1}));
+  auto received = receive_with_files(socket, std::as_writable_bytes(std::span{&welcome, 1}),
+                                     Welcome::file_count + (wants_ledger ? 1 : 0));
   if (!received && received.error().code == EAGAIN) {
     return fail_errno("the node at " + path + " does not answer", ETIMEDOUT);
   }
@@ -117,7 +120,8 @@ std::unique_ptr<NodeLink> NodeLink::open(const char* socket, Outcome& outcome, T
     auto connected = connect_to(path, patience);
     FDSM_TRY(connected);
     Welcome welcome;
-    auto files = receive_welcome(connected->get(), path, patience, welcome);
+    auto files = receive_welcome(connected->get(), path, patience, welcome,
+                                 role >= Role::member && family::descriptor() < 0);
     FDSM_TRY(files);
     if (welcome.sent_at < before || welcome.sent_at > boot_time()) {
       return fail("the node's clock is not this process's; run both in one time namespace");
@@ -184,7 +188,7 @@ Result<> NodeLink::map_files(std::span<Fd> files) {
   table_ = Holdings{table_region_.data()};
   block_file_ = std::move(files[Welcome::block]);
   doorbell_ = std::move(files[Welcome::doorbell]);
-  token_ = std::move(files[Welcome::token]);
+  token_ = KeptFd{std::move(files[Welcome::token])};
   if (role_ == Role::command || role_ == Role::heir) return {};
   // A node that lets processes unmap pages hears of their holes only afterwards.
   return view_.open(block_file(), layout_.block_pages() * page_size, this->channel().unmaps.wanted);

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 
 #include <cstring>
+#include <future>
 
 #include "paging/unmapper.h"
 #include "system/raw_call.h"
@@ -21,12 +22,21 @@ bool Alias::open(int file, std::uint64_t pages) {
   watch_ = std::move(*watch);
   watch_mark_ = FileMark{watch_.fd()};
   stop_mark_ = FileMark{stop_.get()};
-  return thread_.start("fdsm-alias", [this] { serve(); }) && region_.set_protection(PROT_READ | PROT_WRITE);
+  // The last close of the userfaultfd would open every frame to a copy, so the thread holds one of its own.
+  const auto apart = std::make_shared<std::promise<bool>>();
+  const auto body = [this, apart] {
+    const bool has_left = leave_descriptors({stop_.get(), watch_.fd()});
+    apart->set_value(has_left);
+    if (has_left) serve();
+  };
+  auto is_apart = apart->get_future();
+  return thread_.start("fdsm-alias", body) && is_apart.get() &&
+         region_.set_protection(PROT_READ | PROT_WRITE);
 }
 
 Alias::~Alias() {
   if (!thread_.joinable() || fork_depth() != fork_depth_) return;
-  if (!stop_mark_.intact()) end_process(closed_files);
+  if (!stop_mark_.intact() || !watch_mark_.intact()) end_process(closed_files);
   ::eventfd_write(stop_.get(), 1);
   thread_.join();
 }
@@ -35,7 +45,6 @@ void Alias::serve() {
   std::array wanted{pollfd{.fd = stop_.get(), .events = POLLIN}, pollfd{.fd = watch_.fd(), .events = POLLIN}};
   for (std::vector<Fault> faults;;) {
     if (::poll(wanted.data(), wanted.size(), -1) <= 0) continue;
-    if (!stop_mark_.intact() || !watch_mark_.intact()) end_process(closed_files);
     if (wanted[0].revents != 0) return;
     std::ignore = watch_.read_faults(faults);
     const std::scoped_lock lock{mutex_};
@@ -54,6 +63,7 @@ void Alias::serve() {
 // Each is closed to all access until it is watched again.
 void Alias::remove_stand_ins() {
   const std::scoped_lock lock{mutex_};
+  broken_ = !intact();
   for (const PageId page : std::exchange(stand_ins_, {})) {
     std::byte* const place = place_of(page);
     broken_ = broken_ || raw_call(SYS_mmap, place, page_size, PROT_NONE,

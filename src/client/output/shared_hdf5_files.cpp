@@ -31,7 +31,7 @@ int code_of(const Result<>& result) {
 
 struct SharedFile {
   Handle sharers = 0;
-  Fd own;  ///< Empty if MPI's name for it is no path, or its folder is not writable.
+  KeptFd own;  ///< Empty if MPI's name for it is no path, or its folder is not writable.
   std::uint64_t whole_length = 0;
   std::optional<UndoFile> undo;
   ListedUndo listed;
@@ -106,7 +106,7 @@ int open_file(Handle sharers, const char* path, int mode, Handle hints, void** f
       !flushing::all_of_mpi_flush(std::strtoul(ranks, nullptr, 10)))
     return code;
   ListedUndo::find_list();
-  SharedFile& shared = files()[*file] = {sharers, Fd{::open(path, O_RDONLY | O_CLOEXEC)}};
+  SharedFile& shared = files()[*file] = {sharers, KeptFd{Fd{::open(path, O_RDONLY | O_CLOEXEC)}}};
   UndoFile::recover_folder(shared.undo_path().parent_path());
   if (::access(shared.undo_path().parent_path().c_str(), W_OK) != 0) shared.own.reset();
   return settle(*file, 0);

@@ -31,7 +31,7 @@ std::int64_t nanoseconds_of(const timespec& time) { return time.tv_sec * 1'000'0
 
 /// Each locks one byte, as UndoList knows. On a file system with no locks, both always succeed.
 enum class Holder : std::uint8_t { writer, mender };
-bool lock(const Fd& file, Holder holder, short type) {
+bool lock(const KeptFd& file, Holder holder, short type) {
   struct flock byte{.l_type = type, .l_whence = SEEK_SET, .l_start = raw(holder), .l_len = 1, .l_pid = 0};
   while (::fcntl(file.get(), holder == Holder::mender ? F_OFD_SETLKW : F_OFD_SETLK, &byte) != 0) {
     if (errno != EINTR) return errno != EAGAIN;

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/connection/file_mark.h"
 #include "client/output/file_bytes.h"
 #include "system/fd.h"
 #include "system/result.h"
@@ -100,7 +101,7 @@ class UndoFile {
 
   int descriptor_;  ///< Of the file that is changed.
   std::filesystem::path path_;
-  Fd own_;
+  KeptFd own_;
   std::shared_ptr<void> lock_holder_;  ///< A mapping keeps the writer's lock, with no descriptor.
   std::uint64_t inode_ = 0;
   Head head_;
