@@ -145,6 +145,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Programs that the library cannot tell apart](programs-that-look-alike.md) | current |
 | [MPI receives through a copy, and no GPU registers the block](closing-pins.md) | current |
 | [An exec confirms its family's stores, or ends the process](exec-confirms.md) | current |
+| [Each process judges for itself whether its family has lost stores](who-is-told.md) | current |
 | [Flushing streams that the program has not named](flushing-unnamed-streams.md) | current |
 | [No seccomp filter guards the block's mapping](no-seccomp-filter.md) | current |
 | [One value for each name](one-value-for-each-name.md) | current |
