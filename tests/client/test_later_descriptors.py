@@ -36,7 +36,8 @@ int main(int count, char** words) {
     if (!has_tiles && is_first) CHECK(!nc_put_var_int(file, variable, field) && !nc_sync(file));
     if (is_first && turn == 50) {
       close_range(mark, room - 1, 0);
-      for (char name[] = "result0"; name[6] < '0' + results; ++name[6]) out[name[6] - '0'] = fopen(name, "w+");
+      for (char name[] = "result0"; name[6] < '0' + results; ++name[6])
+        out[name[6] - '0'] = fopen(name, "w+");
     }
     for (int index = 0; index < results && out[index]; ++index) fprintf(out[index], "%d\n", turn);
     if (turn % 20 == 0 && turn < 100) CHECK(fdsm_checkpoint(dsm, turn) == FDSM_OK);
