@@ -15,7 +15,8 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Finding the owner after many migrations](forwarding.md) | current |
 | [150 writers on one page](contention.md) | current |
 | [A contended handoff in a job](handoffs.md) | current |
-| [Pages that ranks update in turn](pages-in-turn.md) | current |
+| [Pages that ranks update in turn](pages-in-turn.md) | current, but for the end of a line |
+| [Requests that chase a page](chasing-a-page.md) | current |
 | [One node against 350](fan-out.md) | current |
 | [What an explicit call costs](calls.md) | current |
 | [Knowing that a writable page was not written](unchanged-pages.md) | current |

@@ -1,6 +1,6 @@
 # Pages that ranks update in turn
 
-Status: current.
+Status: current, but for the end of a line: see [chasing-a-page.md](chasing-a-page.md).
 
 **The problem.** The ocean's ranks add their row sums into shared pages with the processor's atomics, meet, and rank 0 reads and zeroes them. At 400 ranks on 100 machines that took 370 ms
 where the twin's tree takes 10 ([where-the-time-goes.md](where-the-time-goes.md)). With one writer a page, the least is one trip for each machine that writes it, one to ask and one to bring it home.
@@ -81,8 +81,11 @@ Sending a strip once to a machine would cut it fourfold. Beyond that it needs re
 - A handoff on one machine is no quicker. It needs the rank to pass the page itself, or to give up its core before its work at the barrier.
 - The ocean's step was not timed on idle cores, and nothing here on 100 machines. A page of the reference ocean has about 18 machines, so it should take about 21 trips.
 
-## A rule with no planted bug
+## A rule that had no planted bug
 
 `Stays::prefer_this_machine` lets a writer pass only those that began to wait after its last turn. The bug that was planted there, which let it pass all, was caught by luck, and escaped after other changes.
 A story of four writers of one machine that never pause passes with and without the rule, so something else also lets a far writer in. That was not traced. The story stays, and the mark is gone.
 On machines of 1, 1, 1, 1 and 4 nodes, with writers that pause for about 1 ms, the bounds of `NobodyIsLeftOut*` failed in two shakes of three, with the rule. Those count turns from the fault, while a far request is still on its way.
+
+Later: a writer that has just had its turn asks the queue's last writer, and so is never in a place to pass it. The rule matters only for one that has been away for a tenth of a lease.
+`Turns.AMateOfTheOwnerPasses*` stages that with slow saves, and catches `machine-keeps-the-page` again. The uneven shape is `Turns.NorWhenOneMachine*`.

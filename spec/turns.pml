@@ -2,7 +2,8 @@
  *
  * Node 0 is the steward, node 1 the door of all others, and each node has one request at a time. Messages overtake each other. Any node may
  * learn of any past owner at any time. The model is freer than the code: a request may follow any leader, the
- * owner serves its queue in any order, and the steward forgets leaders whenever it likes.
+ * owner serves its queue in any order, and the steward forgets the line whenever it likes. A request that has been
+ * by the steward may go back to it once, as after a long chase. A follower also stands for a load.
  *
  * NODES, and REQUESTS in all. Each NO_ switch removes one rule. */
 
@@ -12,15 +13,15 @@
 
 mtype = { idle, travelling, parked, queued, granted };
 
-typedef Request { mtype state = idle; byte at; byte epoch; byte hops; bool via_steward };
-typedef Leader { byte writer; byte epoch };
+typedef Request { mtype state = idle; byte at; byte epoch; byte hops; bool via_steward; bool returned };
+typedef Leader { byte writer; byte epoch; bool answered };
 
 Request request[NODES];
 byte known[NODES];            /* The highest epoch that each node has heard of. */
 byte owner_in[LAST_EPOCH + 1];
 byte epoch = 1;               /* The steward has given the page to node 1. */
 bool arrived = true;
-Leader line[REQUESTS];
+Leader line[NODES];
 byte leaders;
 Leader at_door;               /* None while its epoch is zero. */
 byte last_turn[NODES];
@@ -34,24 +35,22 @@ inline send(n, to, with) {
   request[n].at = to;
   request[n].epoch = with;
   request[n].hops++;
-  assert(request[n].hops <= 2 * LAST_EPOCH + 4)
+  assert(request[n].hops <= 3 * LAST_EPOCH + 6)
 }
 
 inline forget_first() {
   skip;
-  for (i : 1 .. leaders - 1) { line[i - 1].writer = line[i].writer; line[i - 1].epoch = line[i].epoch }
+  for (i : 1 .. leaders - 1) { line[i - 1].writer = line[i].writer; line[i - 1].epoch = line[i].epoch;
+                               line[i - 1].answered = line[i].answered }
   leaders--;
   line[leaders].writer = 0;
-  line[leaders].epoch = 0
+  line[leaders].epoch = 0;
+  line[leaders].answered = false
 }
 
 inline record(n) {
-  if
-  :: leaders == REQUESTS -> forget_first()
-  :: else
-  fi;
   line[leaders].writer = n;
-  line[leaders].epoch = known[STEWARD];
+  line[leaders].epoch = (last_turn[n] > known[STEWARD] -> last_turn[n] : known[STEWARD]);
   leaders++
 }
 
@@ -63,37 +62,38 @@ inline wait_behind(n, k) {
 #endif
 }
 
-inline line_up(n) {
-  /* Its earlier request has been answered. */
-  k = 0;
-  do
-  :: k < leaders && line[k].writer == n -> forget_first(); k = (k > 0 -> k - 1 : 0)
-  :: k < leaders && line[k].writer != n -> k++
-  :: else -> break
-  od;
-  if
-  :: leaders > 0 && request[n].hops <= 2 ->
-     select (k : 0 .. leaders - 1);
-     request[n].via_steward = false;
-     wait_behind(n, k)
-#ifdef NO_FOLLOWER_UNRECORDED
-     ; record(n)
+#ifdef NO_LINING_UP_ONCE
+#define LEADS_ALREADY(k) false
+#else
+#define LEADS_ALREADY(k) (!line[k].answered)
 #endif
+
+inline join(n) {
+  if
+  :: leaders > 0 && (request[n].hops <= 2 || request[n].returned) ->
+     select (k : 0 .. leaders - 1);
+     request[n].via_steward = request[n].returned;
+     wait_behind(n, k)
   :: request[n].via_steward = true;
      if
      :: leaders > 0 -> wait_behind(n, leaders - 1)
      :: else -> send(n, owner_in[known[STEWARD]], known[STEWARD])
      fi;
      record(n)
-  fi;
-  k = 0
+  fi
 }
 
-#ifdef NO_LINING_UP_ONCE
-#define TO_LINE_UP(n) (request[n].at == STEWARD)
-#else
-#define TO_LINE_UP(n) (request[n].at == STEWARD && request[n].epoch == 0)
-#endif
+inline line_up(n) {
+  k = 0;
+  do
+  :: k < leaders && line[k].writer == n && LEADS_ALREADY(k) ->
+     send(n, owner_in[known[STEWARD]], known[STEWARD]); break
+  :: k < leaders && line[k].writer == n && !LEADS_ALREADY(k) -> forget_first(); k = (k > 0 -> k - 1 : 0)
+  :: k < leaders && line[k].writer != n -> k++
+  :: else -> join(n); break
+  od;
+  k = 0
+}
 
 inline gather(n) {
   if
@@ -113,11 +113,12 @@ inline receive(n) {
   :: !OWNS(here) && known[here] <= request[n].epoch -> request[n].state = parked
   :: else ->
      if
-     :: TO_LINE_UP(n) -> line_up(n)
+     :: here == STEWARD && request[n].epoch == 0 -> line_up(n)
      :: here == DOOR && request[n].epoch == 0 -> gather(n)
      :: else ->
         if
         :: !request[n].via_steward && here != STEWARD -> request[n].via_steward = true; send(n, STEWARD, 0)
+        :: request[n].via_steward && !request[n].returned -> request[n].returned = true; send(n, STEWARD, 0)
         :: send(n, owner_in[known[here]], known[here])
         fi
      fi
@@ -147,7 +148,9 @@ active [NODES] proctype node() {
        known[_pid] = epoch;
        request[_pid].state = idle;
        request[_pid].via_steward = false;
+       request[_pid].returned = false;
        for (i : 0 .. NODES - 1) {
+         line[i].answered = line[i].answered || (i < leaders && line[i].writer == _pid);
          if
          :: request[i].state == parked && request[i].at == _pid ->
             request[i].state = queued; request[i].at = 0; request[i].epoch = 0; request[i].hops = 0
@@ -156,7 +159,12 @@ active [NODES] proctype node() {
        }
        skip }
   :: d_step { known[_pid] < epoch && owner_in[known[_pid] + 1] != _pid && owner_in[1] == 1 -> known[_pid]++ }
+  :: atomic { _pid == STEWARD && leaders > 0 -> do :: leaders > 0 -> forget_first() :: else -> break od }
+#ifdef NO_WHOLE_LINE
   :: atomic { _pid == STEWARD && leaders > 0 -> forget_first() }
+#else
+  :: atomic { _pid == STEWARD && leaders > 0 && line[0].answered -> forget_first() }
+#endif
   od
 }
 

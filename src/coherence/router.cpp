@@ -1,5 +1,7 @@
 #include "coherence/router.h"
 
+#include <bit>
+
 #include "core/planted.h"
 
 namespace fdsm {
@@ -8,6 +10,10 @@ namespace {
 constexpr std::uint8_t hops_before_steward = 2;
 /// By then a request is chasing a page that moves as fast as it does.
 constexpr std::uint8_t hops_before_tail = 6;
+/// By then, and at each doubling, it goes back to the steward for a place ahead of the page.
+constexpr std::uint8_t hops_of_a_chase = 8;
+/// By then the writers that keep the page moving are passing the steward by.
+constexpr std::uint8_t hops_before_detours = 12;
 /// While a page's writers find it without the steward, that hears of one handoff in so many.
 constexpr std::uint64_t handoffs_a_report = 8;
 /// A page that has moved no more often may stay for good.
@@ -57,14 +63,19 @@ void Router::start(Page& page, const Tenancy& tenancy, msg::Request request) {
 
 void Router::launch(Page& page, const Tenancy& tenancy, msg::Request request) {
   const bool trusted = page.hints.owner_trusted || context_.now - page.hints.touched_at < fresh_handoff;
-  // A steward whose keeper has moved on has no first version to offer. The reset will bring this back.
-  if (tenancy.view.steward == context_.self && page.probable_owner == Peer{}) return;
-  // A writer that has just had its turn belongs behind the queue that it handed on, so it waits there.
-  const bool had_turn = request.kind == msg::Request::Kind::own &&
-                        context_.now - page.hints.touched_at < context_.lease_over(10);
-  if (had_turn && (send_into_line(page, request) || send_to_tail(page, request))) return;
   const bool stewards = tenancy.view.steward == context_.self;
+  // A steward whose keeper has moved on has no first version to offer. The reset will bring this back.
+  if (stewards && page.probable_owner == Peer{}) return;
+  if (request.kind == msg::Request::Kind::own && std::exchange(page.hints.chased, false)) {
+    if (!stewards || !line_up(page, request)) send(page, tenancy, std::move(request), true);
+    return;
+  }
+  // A writer that has just had its turn belongs behind the queue that it handed on, so it waits there.
+  const bool had_turn = request.kind == msg::Request::Kind::own && left_lately(page);
+  if (had_turn && (send_into_line(page, request) || send_to_tail(page, request))) return;
   if (planted("leader-is-lined-up-again") && stewards && line_up(page, request)) return;
+  // A steward knows of the line, which its hint does not.
+  if (stewards && request.kind == msg::Request::Kind::read && line_up(page, request)) return;
   if (trusted && page.probable_owner != Peer{}) return send(page, tenancy, std::move(request), false);
   const Peer likely = guess_owner(page, request);
   if (likely == Peer{} || links_.silent(likely)) {
@@ -107,20 +118,58 @@ void Router::forward(Page& page, const Tenancy& tenancy, msg::Request request) {
   table_.wake(page);
   // Nothing answers a press, so it could chase a page for ever. Its sender repeats it.
   if (request.kind == msg::Request::Kind::press && request.hops >= hops_of_a_press &&
-      context_.now - page.hints.touched_at < fresh_handoff + 2 * context_.distance() &&
+      context_.now - page.hints.touched_at < fresh_handoff + 2 * distance(tenancy) &&
       !planted("press-chases-the-page"))
     return;
   if (request.epoch == 0 && line_up(page, request)) return;
+  const bool chases = request.hops >= hops_of_a_chase && left_lately(page) && !context_.one_machine();
+  // A crowd passes the steward by, and its queue may end on the next machine. But this node is in it again,
+  // and no cycle can form, since nobody waits behind a request that leaves the page where it is.
+  if (chases && request.kind != msg::Request::Kind::own && request.kind != msg::Request::Kind::press &&
+      page.traffic().owning != 0 && !page.traffic().guessing)
+    return page.traffic().parked.push_back(std::move(request));
+  if (chases && std::has_single_bit(request.hops) && !planted("chase-never-returns"))
+    request.via_steward = false;
+  if (chases && request.hops >= hops_before_detours && !planted("writers-pass-the-steward-by"))
+    page.hints.chased = true;
   if (request.hops >= hops_before_tail && send_to_tail(page, request)) return;
-  const bool at_hand = usher_.takes(request) && context_.same_machine(page.probable_owner.node);
+  const bool at_hand = (chases || usher_.takes(request)) && context_.same_machine(page.probable_owner.node);
   const bool shortcut = !request.via_steward && request.hops >= hops_before_steward && !at_hand;
+  if (shortcut && chases) {
+    if (tenancy.view.steward != context_.self) {
+      // Or it might have to begin its chase again.
+      links_.send(tenancy.view.steward, msg::Moved{request.subject, page.probable_owner, page.epoch});
+    } else if (line_up(page, request)) {
+      return;
+    }
+  }
   send(page, tenancy, std::move(request), shortcut);
 }
 
-// A leader's request never has epoch zero again, since it has been by the steward. A follower's may.
+// A quiet node hears mostly from a few others, which may all be of its machine. A steward hears from all.
+Duration Router::distance(const Tenancy& tenancy) const {
+  if (context_.one_machine() || planted("mates-set-the-distance")) return context_.distance();
+  return std::max(context_.distance(), links_.round_trip_at(tenancy.view.steward.node));
+}
+
+bool Router::left_lately(const Page& page) const {
+  return context_.now - page.hints.touched_at < context_.lease_over(10);
+}
+
+// Other requests pass the owner's queue or must be found in it, and wait elsewhere only as a last resort.
+Usher::Place Router::place_for(Page& page, const msg::Request& request) {
+  using enum msg::Request::Kind;
+  if (usher_.takes(request)) return usher_.place(page, request);
+  // A repeat may be a deaf reader's. In the queue, the owner that evicts it drops that too.
+  const bool load = request.kind == read && !request.urge.guess && !request.in_passing && !request.urgent &&
+                    !planted("load-chases-the-line");
+  if (!load && (request.hops < hops_of_a_chase || request.kind == press)) return {};
+  return {usher_.last_leader(page, request.subject)};
+}
+
 bool Router::line_up(Page& page, msg::Request& request) {
-  if (page.epoch == 0 || !usher_.takes(request)) return false;
-  const auto [leader, follows] = usher_.place(page, request);
+  if (page.epoch == 0) return false;
+  const auto [leader, follows] = place_for(page, request);
   request.via_steward = true;
   if (!leader || links_.silent(leader->writer)) return false;
   request.via_steward = !follows;
@@ -184,6 +233,7 @@ std::uint64_t Router::waits_since(const msg::Request& request) {
 }
 
 std::vector<Peer> Router::note_handoff(Page& page, const msg::Request& first) {
+  usher_.note_turn(page.id, first.from.peer, page.epoch + 1);
   const std::vector<msg::Request>& queue = page.traffic().queue;
   std::vector<Peer> before = std::exchange(page.traffic().before, {});
   const auto is_writer = [](const msg::Request& one) {
@@ -208,7 +258,8 @@ std::vector<Peer> Router::note_handoff(Page& page, const msg::Request& first) {
   return before;
 }
 
-void Router::learn(Page& page, Peer owner, std::uint64_t epoch) const {
+void Router::learn(Page& page, Peer owner, std::uint64_t epoch) {
+  usher_.note_turn(page.id, owner, epoch);
   if (page.role() == Role::owner || (epoch <= page.epoch && page.probable_owner != Peer{})) return;
   page.probable_owner = owner;
   page.epoch = epoch;
@@ -232,9 +283,10 @@ void Router::granted(Page& page, Peer grantor, const msg::Grant& grant) {
   for (const auto* waiting : {&grant.queue, &std::as_const(page.traffic().parked)}) {
     if (waiting->empty() || context_.one_machine()) continue;
     for (const msg::Request& request : *waiting) {
-      if (request.from.peer == grantor || !usher_.takes(request)) continue;
-      in_turn = true;
-      usher_.note_writer(grant.subject, request.from.peer);
+      if (request.from.peer == grantor) continue;
+      const bool planned = request.kind == msg::Request::Kind::own && request.urge.precedence != 0;
+      in_turn = in_turn || usher_.takes(request) || planned;
+      if (usher_.takes(request)) usher_.note_writer(grant.subject, request.from.peer);
     }
   }
   if (grant.serial != 0) {

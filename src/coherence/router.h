@@ -1,5 +1,8 @@
-// Gets a request to the page's owner. Each hop leads to a higher epoch, apart from one visit to the steward,
-// which hears of every handoff, so a request cannot loop and a stale chain is never followed far.
+// Gets a request to the page's owner. Each hop leads to a higher epoch, apart from visits to the steward,
+// which hears of most handoffs, so a request cannot loop and a stale chain is never followed far.
+//
+// Between machines a page can move as fast as a request. One that chases it goes back to the steward, at most
+// five times, and makes the writers that it passes ask there too. Then it waits at them, or they wait at it.
 //
 // Writers that keep coming back form a line. Each waits at one that had its turn a little earlier, and joins
 // the queue only when the page gets there. So grants carry a few requests however large the crowd is, and a
@@ -26,7 +29,7 @@ class Router {
   void launch(Page& page, const Tenancy& tenancy, msg::Request request);
   /// For a request that has reached a node which is not the owner.
   void forward(Page& page, const Tenancy& tenancy, msg::Request request);
-  void learn(Page& page, Peer owner, std::uint64_t epoch) const;
+  void learn(Page& page, Peer owner, std::uint64_t epoch);
   /// The page is about to leave with its queue, in answer to `first`. Returns the grant's `before`.
   [[nodiscard]] std::vector<Peer> note_handoff(Page& page, const msg::Request& first);
   /// Whether a parked request came to wait behind this node, rather than overtook its grant for that epoch.
@@ -39,6 +42,8 @@ class Router {
   void granted(Page& page, Peer grantor, const msg::Grant& grant);
   /// Whether the steward can do without news of the handoff that answers this request.
   [[nodiscard]] bool spares_steward(const Page& page, const msg::Request& request) const;
+  /// As Context::distance(), for the nodes that use that shard.
+  [[nodiscard]] Duration distance(const Tenancy& tenancy) const;
   [[nodiscard]] std::uint64_t next_serial() { return ++last_serial_; }
 
  private:
@@ -49,6 +54,8 @@ class Router {
   bool send_into_line(const Page& page, msg::Request& request);
   /// At the steward. True if the request has gone to wait at a writer that asked earlier.
   bool line_up(Page& page, msg::Request& request);
+  [[nodiscard]] Usher::Place place_for(Page& page, const msg::Request& request);
+  [[nodiscard]] bool left_lately(const Page& page) const;
   /// For a request that is bound for the steward. True if it has gone to a node of this machine instead.
   bool gather(const Tenancy& tenancy, msg::Request& request);
   void pass(Peer to, msg::Request request);

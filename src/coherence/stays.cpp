@@ -1,5 +1,7 @@
 #include "coherence/stays.h"
 
+#include "core/planted.h"
+
 namespace fdsm {
 namespace {
 
@@ -56,7 +58,7 @@ void Stays::press(Page& page, const Tenancy& tenancy) {
   if (!traffic.guessing || serial == 0 || !needed(page.demand())) return;
   const Urge urge = advisor_->urge(page.id, true);
   // Between machines, the answer to the guess is mostly on its way.
-  const Duration answer_time = 2 * context_.distance();
+  const Duration answer_time = 2 * router_.distance(tenancy);
   if (traffic.pressed_at == Time{}) {
     traffic.pressed_at = context_.now;
     traffic.next_press = context_.now + answer_time + (urge.guess ? planned_press_delay : Duration{});
@@ -145,7 +147,7 @@ void Stays::prefer_this_machine(Page& page) {
     if (request->urge.guess && (request == queue.begin() || request->urge.awaited)) return;
     if (context_.same_machine(request->from.peer.node) && !request->urge.guess) {
       if (request == queue.begin()) return;
-      const bool fair = request->last_seen <= longest_wait;
+      const bool fair = request->last_seen <= longest_wait || planted("machine-keeps-the-page");
       if (fair && keep_until(page, *request) <= context_.now)
         return void(std::rotate(queue.begin(), request, request + 1));
     }

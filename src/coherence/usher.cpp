@@ -24,29 +24,40 @@ bool Usher::together(Peer one, Peer other) const {
   return context_.host(one.node).machine == context_.host(other.node).machine;
 }
 
-void Usher::drop_served(Line& line, Page& page, Peer asking) const {
-  auto& leaders = line.leaders;
-  const auto drop_through = [&](auto served) {
-    const auto last = std::ranges::find_if(leaders, served);
-    if (last != leaders.end()) leaders.erase(leaders.begin(), last + 1);
-  };
-  drop_through([&](const Leader& one) { return one.writer == asking; });
-  drop_through(
+bool Usher::Line::drop_through(auto served) {
+  const auto last = std::ranges::find_if(leaders, served);
+  if (last == leaders.end()) return false;
+  leaders.erase(leaders.begin(), last + 1);
+  return true;
+}
+
+void Usher::bring_up_to_date(Line& line, Page& page, Subject subject) const {
+  // The steward misses a handoff now and then, and would send requests after that leader for good.
+  if (line.generation != subject.generation || context_.now - line.moved > context_.settings.lease)
+    line = {.generation = subject.generation};
+  line.drop_through(
       [&](const Leader& one) { return one.writer == context_.self && one.serial != page.traffic().owning; });
-  drop_through(
-      [&](const Leader& one) { return one.epoch < page.epoch && together(one.writer, page.probable_owner); });
+}
+
+void Usher::note_turn(PageId page, Peer owner, std::uint64_t epoch) {
+  const auto found = lines_.find(page);
+  if (found == lines_.end()) return;
+  Line& line = found->second;
+  if (line.drop_through([&](const Leader& one) { return one.writer == owner && one.epoch < epoch; }))
+    line.moved = context_.now;
+  if (line.leaders.empty()) lines_.erase(found);
 }
 
 Usher::Place Usher::place(Page& page, const msg::Request& request) {
   if (lines_.size() >= most_pages) lines_.clear();
   Line& line = lines_[page.id];
-  if (line.generation != request.subject.generation || line.served_by <= page.epoch)
-    line = {.generation = request.subject.generation, .began = page.epoch, .served_by = page.epoch};
+  bring_up_to_date(line, page, request.subject);
+  line.moved = context_.now;
   const Peer writer = request.from.peer;
-  // A line must end, or whoever chases the page would never find it at rest. An unheard handoff is no turn.
-  if (request.last_seen > line.began + 1 && !planted("line-never-ends")) return {};
-  drop_served(line, page, writer);
-  ++line.served_by;
+  const auto is_it = [&](const Leader& one) { return one.writer == writer && one.serial >= request.serial; };
+  // Those that have come since wait for it, so the page will come to rest.
+  if (std::ranges::any_of(line.leaders, is_it) && !planted("leader-is-lined-up-again")) return {};
+  line.drop_through([&](const Leader& one) { return one.writer == writer; });
 
   if (request.hops <= most_hops_of_a_follower && !planted("nobody-follows")) {
     for (const Leader& leader : line.leaders | std::views::reverse) {
@@ -54,8 +65,17 @@ Usher::Place Usher::place(Page& page, const msg::Request& request) {
     }
   }
   const Place place{line.leaders.empty() ? std::nullopt : std::optional{line.leaders.back()}};
-  line.leaders.push_back({writer, request.serial, page.epoch});
+  // The writer may know of a later epoch than the steward, and would send on those that come to wait.
+  line.leaders.push_back({writer, request.serial, std::max(page.epoch, request.last_seen)});
   return place;
+}
+
+std::optional<Usher::Leader> Usher::last_leader(Page& page, Subject subject) {
+  const auto found = lines_.find(page.id);
+  if (found == lines_.end()) return std::nullopt;
+  Line& line = found->second;
+  bring_up_to_date(line, page, subject);
+  return line.leaders.empty() ? std::nullopt : std::optional{line.leaders.back()};
 }
 
 Usher::Door& Usher::door_of(Subject subject) {
@@ -84,12 +104,15 @@ std::optional<Peer> Usher::door(Subject subject) const {
 std::optional<Usher::Leader> Usher::gather(const msg::Request& request) {
   Door& door = door_of(request.subject);
   const Peer writer = request.from.peer;
-  // Whoever comes a second time has had its turn, and begins the next round.
-  if (door.leader.epoch != 0 && std::ranges::count(door.party, writer) == 0 && !planted("nobody-gathers")) {
+  // Whoever comes a second time, or after a later meeting, begins the next round.
+  const bool same_round = std::ranges::count(door.party, writer) == 0 &&
+                          (request.urge.meeting <= door.meeting || planted("party-outlasts-meeting"));
+  if (door.leader.epoch != 0 && same_round && !planted("nobody-gathers")) {
     door.party.push_back(writer);
     return door.leader;
   }
   door.leader = {writer, request.serial, request.last_seen};
+  door.meeting = request.urge.meeting;
   door.party = {writer};
   return std::nullopt;
 }

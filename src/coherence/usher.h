@@ -5,9 +5,12 @@
 // Writers of one machine that have met at the page gather before they ask the steward: the lowest is their
 // door, which sends the first to the steward, and the others to wait at that one.
 //
+// While a line lasts the page never rests, so nothing catches it from behind. A load therefore waits at the
+// last leader, and so does any request that comes back from a long chase.
+//
 // A request passes a door only before it goes to the steward, the steward sends nobody to wait at a follower,
-// and a leader is lined up only once. So the waits have no cycle. Anything here may be forgotten at any time.
-// spec/turns.pml is the model.
+// and a leader joins no line twice. So each wait leads to an earlier place or a later line, and there is no
+// cycle. A door or a whole line may be forgotten at any time. spec/turns.pml is the model.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -36,6 +39,10 @@ class Usher {
   [[nodiscard]] bool takes(const msg::Request& request) const;
   /// For such a request, at a steward that has given the page away.
   [[nodiscard]] Place place(Page& page, const msg::Request& request);
+  /// For any other there. Nobody will be sent to wait for it.
+  [[nodiscard]] std::optional<Leader> last_leader(Page& page, Subject subject);
+  /// That node has the page in that epoch, or has had it.
+  void note_turn(PageId page, Peer owner, std::uint64_t epoch);
 
   /// That node has asked for the page or had it, in the subject's generation.
   void note_writer(Subject subject, Peer writer);
@@ -49,18 +56,21 @@ class Usher {
     Generation generation{};
     Peer lowest;
     Leader leader;
+    std::uint64_t meeting = 0;                      ///< After which it asked.
     boost::container::small_vector<Peer, 4> party;  ///< Who has passed since the leader, and the leader.
   };
   struct Line {
     Generation generation{};
-    std::uint64_t began = 0;
-    std::uint64_t served_by = 0;  ///< The epoch by which all have had their turn, if nobody else has had one.
+    Time moved{};  ///< When somebody last joined it or was heard to have left.
     boost::container::small_vector<Leader, 1> leaders;
+
+    /// Those ahead of a leader that has had its turn hold up nobody behind it.
+    bool drop_through(auto served);
   };
 
   Door& door_of(Subject subject);
   [[nodiscard]] bool together(Peer one, Peer other) const;
-  void drop_served(Line& line, Page& page, Peer asking) const;
+  void bring_up_to_date(Line& line, Page& page, Subject subject) const;
 
   const Context& context_;
   boost::unordered_flat_map<PageId, Line> lines_;

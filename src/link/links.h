@@ -108,6 +108,8 @@ class Links {
   [[nodiscard]] bool congested(NodeId node);
   /// How long the last batch that it echoed stood in queues, on the way there and back.
   [[nodiscard]] Duration queue_delay(NodeId node) const;
+  /// The median that it last reported of its own links.
+  [[nodiscard]] Duration round_trip_at(NodeId node) { return routes_.reported_round_trip(node); }
   /// How long the node has been unable to keep.
   [[nodiscard]] Duration away_for(NodeId node) const;
   /// How much more patience is due, because that node or this one is overloaded.

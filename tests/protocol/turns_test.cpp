@@ -114,12 +114,12 @@ INSTANTIATE_TEST_SUITE_P(Turns, DrawnMachines, testing::Range<std::uint64_t>(1, 
 
 TEST_P(DrawnMachines, APageThatAllAddToTakesOneTripAMachine) {
   run_rounds(false);
-  EXPECT_LE(job.far_requests, rounds * (3 * machines + 4));
+  EXPECT_LE(job.far_requests, rounds * (5 * machines + 8) / 2);
 }
 
 TEST_P(DrawnMachines, APlannedPageTakesOneTripAMachine) {
   run_rounds(true);
-  EXPECT_LE(job.far_requests, rounds * 7 * job.ranks.size());
+  EXPECT_LE(job.far_requests, rounds * 9 * job.ranks.size() / 2);
 }
 
 /// It never meets the others, and stays away for up to so long. Unless it `waits`, its node takes tickets.
@@ -155,6 +155,13 @@ TEST_P(DrawnMachines, NobodyIsLeftOutWhileWritersKeepComingBack) {
   }
 }
 
+TEST(Turns, NorWhenOneMachineHasHalfOfTheWriters) {
+  for (const bool waits : {false, true}) {
+    Job endless{{1, 1, 1, 1, 4}, 1};
+    expect_fair_turns(endless, {}, waits);
+  }
+}
+
 Task store_now_and_then(Process& process, std::mt19937_64& random, std::set<NodeId>& served) {
   for (;;) {
     co_await process.touch(Story::word.page, Access::write);
@@ -184,6 +191,153 @@ TEST(Turns, NoMachineKeepsThePageAmongWritersThatNeverPause) {
   }
 }
 
+// Each turn needs a slow save. So whoever asks again has been away too long to go to the end of the queue.
+TEST(Turns, AMateOfTheOwnerPassesAFarWriterOnlyOnce) {
+  Story story{hosts_of({1, 1, 1, 1, 1, 1, 2}), 1, 1};
+  story.steady();
+  ASSERT_EQ(story.bystanders().size(), 3);
+  Process& far = story.map(NodeId{5});
+  Process& one = story.map(NodeId{6});
+  Process& other = story.map(NodeId{7});
+  for (const NodeId keeper : story.keepers()) story.host(keeper).disk().latency = Story::lease / 5;
+  std::uint64_t value = 2;
+  for (Process* mate : {&one, &other, &one, &other, &one}) ASSERT_TRUE(story.store(*mate, ++value));
+
+  const Pending<Mapped> waiting = story.begin(far.touch(Story::word.page, Access::write));
+  story.wait(Story::lease / 8);
+  ASSERT_TRUE(story.store(other, 1));
+  ASSERT_FALSE(waiting->has_value());
+  story.wait(Story::lease / 8);
+  ASSERT_TRUE(story.store(one, 2));
+  EXPECT_TRUE(waiting->has_value());
+}
+
+/// Stores, and is away for too short a time to ask anybody but the one that has taken the page.
+Task add_after_each_loss(Job& job, Process& rank, Duration away) {
+  for (;;) {
+    const Mapped page = co_await rank.touch(Story::word.page, Access::write);
+    note_turn(job, rank, page, job.turns.size());
+    co_await rank.call(call::Wait{.page = PageId{9}});
+    co_await rank.sleep(away);
+  }
+}
+
+// The page is on the wire nearly all the time, so whoever follows it finds that it has just left.
+TEST(Turns, LoadsAndStoresCatchAPageThatTwoWritersTossToAndFro) {
+  Job job{{1, 1, 1, 1, 1, 1, 1, 1}, 1};
+  job.story.steady();
+  const std::vector<NodeId> others = job.story.bystanders();
+  for (const NodeId node : std::span(others).first(2))
+    job.ranks[raw(node)]->start_thread(add_after_each_loss(job, *job.ranks[raw(node)], 100us));
+  Process& third = *job.ranks[raw(others[2])];
+  const auto expect_caught = [&](auto request, int phase) {
+    const std::size_t before = job.turns.size();
+    ASSERT_TRUE(job.story.wait_until([&] { return job.turns.size() > before + 400; }, 10s));
+    job.story.wait(trip * phase / 4);
+    ASSERT_TRUE(job.story.finish(job.story.begin(request()), 24 * trip)) << phase;
+  };
+  for (int phase = 0; phase < 8; ++phase) {
+    expect_caught([&] { return third.touch(Story::word.page, Access::read); }, phase);
+    expect_caught([&] { return third.touch(Story::word.page, Access::write); }, phase);
+  }
+  EXPECT_LE(third.machine().engine().counters().most_hops, 20);
+}
+
+// The door's own rank has missed a round, so it is not yet in the party that the door knows.
+TEST(Turns, AWriterIsNotSentAfterTheLeaderOfTheLastRound) {
+  Job job{{1, 1, 1, 1, 1, 1, 1, 1, 2}, 1};
+  job.story.steady();
+  const auto round = [&](const std::vector<std::size_t>& writers) {
+    job.story.wait(Story::lease / 5);
+    ASSERT_TRUE(
+        job.story.all_call(job.ranks, call::Barrier{.site = static_cast<std::uint32_t>(++job.rounds)}));
+    ASSERT_TRUE(job.story.all_call(job.ranks, call::Wait{.page = PageId{9}}));  // So no script plans it.
+    std::vector<Pending<Mapped>> stores;
+    for (const std::size_t writer : writers) {
+      stores.push_back(job.story.begin(job.ranks[writer]->touch(Story::word.page, Access::write)));
+      job.story.wait(trip / 20);
+    }
+    for (const Pending<Mapped>& store : stores) ASSERT_TRUE(job.story.finish(store));
+  };
+  ASSERT_NE(raw(job.story.view().steward.node) / 2, 4);
+  round({4, 5, 8, 9, 6, 7});
+  round({9, 5, 6});
+  const Counters& counters = job.ranks[8]->machine().engine().counters();
+  const std::uint64_t before = counters.hops;
+  round({8});
+  EXPECT_LE(counters.hops - before, 2);
+}
+
+/// Thirty machines of one node. Nearly all store at once, so the page keeps moving for over twenty trips.
+class LongLine : public testing::Test {
+ protected:
+  void SetUp() override {
+    job.story.steady();
+    // Each becomes a writer of the shard, and learns nothing of where the page is.
+    for (Process* rank : job.ranks)
+      ASSERT_TRUE(job.story.finish(job.story.begin(rank->touch(PageId{5}, Access::write))));
+    ASSERT_TRUE(job.story.store(*job.ranks.back(), 1));
+    job.story.wait(Story::lease / 5);
+    const auto handoffs = [&] { return job.story.cluster().total(&Counters::handoffs); };
+    const std::uint64_t before = handoffs();
+    for (Process* rank : job.ranks) {
+      if (rank != &late) job.story.begin(rank->touch(Story::word.page, Access::write));
+    }
+    ASSERT_TRUE(job.story.wait_until([&] { return handoffs() > before + 3; }, 1s));
+    hops_before = late.machine().engine().counters().hops;
+  }
+
+  std::uint64_t hops() { return late.machine().engine().counters().hops - hops_before; }
+
+  Job job{std::vector<std::uint32_t>(30, 1), 1};
+  Process& late = *job.ranks[raw(job.story.bystanders().front())];
+  std::uint64_t hops_before = 0;
+};
+
+TEST_F(LongLine, ALoadWaitsAtItsEnd) {
+  ASSERT_TRUE(job.story.load(late));
+  EXPECT_LE(hops(), 4);
+}
+
+TEST_F(LongLine, AnAtomicGivesUpTheChase) {
+  const Operation addition{.kind = Operation::Kind::fetch_add, .offset = 8, .operand = 1};
+  ASSERT_EQ(job.story.outcome(late.call(call::Modify{Story::word.page, addition})), Outcome::ok);
+  EXPECT_LE(hops(), 10);
+}
+
+Task store_and_rest(Process& process, std::size_t& turns) {
+  for (;;) {
+    co_await process.touch(Story::word.page, Access::write);
+    process.store(Story::word, ++turns);
+    co_await process.sleep(Story::lease / 8);
+  }
+}
+
+// Each turn needs a save, so the line never ends. A load that goes straight to the owner joins the queue, and
+// finds a writer waiting at every owner that it comes to.
+TEST(Turns, ALoadInTheQueueIsNotPassedByALineForEver) {
+  constexpr std::size_t nodes = 28;
+  std::size_t turns = 0;
+  Story story{hosts_of(std::vector<std::uint32_t>(nodes, 1)), 1, 1};
+  story.fabric().conditions.distance = trip;
+  story.steady();
+  // A keeper learns of later epochs from saves, and would break the line.
+  const std::vector<NodeId> bystanders = story.bystanders();
+  Process& reader = story.map(bystanders.front());
+  for (const NodeId node : std::span(bystanders).subspan(1)) {
+    Process& writer = story.map(node);
+    writer.start_thread(store_and_rest(writer, turns));
+  }
+  ASSERT_TRUE(story.wait_until([&] { return turns > 3 * nodes; }, 10s));
+  ASSERT_TRUE(story.load(reader));
+  // The next owner has invalidated that copy, so the reader knows of it.
+  story.wait(3 * trip / 2);
+  const std::size_t before = turns;
+  ASSERT_TRUE(story.load(reader, 5s));
+  EXPECT_GT(turns, before);
+  EXPECT_LE(turns - before, nodes);
+}
+
 TEST(Turns, NobodyIsStrandedBehindADoorOrALeaderThatDies) {
   std::set<NodeId> served;
   std::mt19937_64 random{1};
@@ -204,6 +358,23 @@ TEST(Turns, NobodyIsStrandedBehindADoorOrALeaderThatDies) {
     served.clear();
     EXPECT_TRUE(story.wait_until([&] { return served.size() == writers.size(); }, Story::bound)) << deaths;
   }
+}
+
+// The door is alive, but has no part in the next generation, and would refuse the request.
+TEST(Turns, NobodyAsksADoorOfAnEarlierGeneration) {
+  Story story{hosts_of(std::vector<std::uint32_t>(10, 2)), 1, 1};
+  const std::vector<NodeId> nodes = story.bystanders();
+  const auto door = std::ranges::adjacent_find(nodes.rbegin(), nodes.rend(), {},
+                                               [](NodeId node) { return raw(node) / 2; }) +
+                    1;
+  Process& mate = story.map(door[-1]);
+  ASSERT_TRUE(story.store(story.map(*door), 1));
+  ASSERT_TRUE(story.store(mate, 2));
+  ASSERT_TRUE(story.store(story.map(nodes.front()), 3));
+  const Generation before = story.view().generation;
+  story.destroy(nodes.front());
+  EXPECT_TRUE(story.store(mate, 4, 2 * Story::bound));
+  EXPECT_GT(story.view().generation, before);
 }
 
 /// Machines of two nodes. Each node has a process, and writes in the shard.
@@ -232,7 +403,7 @@ class StagedLine : public testing::Test {
   void hold_requests(std::uint32_t from, const std::set<std::uint32_t>& to) {
     story.lose([=, this](NodeId sender, NodeId receiver, const Batch& batch) {
       const bool holds = raw(sender) == from && to.contains(raw(receiver)) && carries<msg::Request>(batch);
-      return held |= holds, holds;
+      return held |= holds, holds || (raw(sender) == unheard && carries<msg::Moved>(batch));
     });
   }
 
@@ -245,14 +416,16 @@ class StagedLine : public testing::Test {
   Story story{hosts_of({2, 2, 2, 2, 2, 2}), 1, 1};
   std::vector<Process*> processes;
   std::uint32_t steward = 0;
+  std::optional<std::uint32_t> unheard;  ///< Its news of handoffs is held too.
   bool held = false;
 };
 
-// The line lasts, since two in it are still on their way. The leader never hears of the page again.
+// The steward hears of the turn after the leader's, but not of that. The leader never has the page again.
 TEST_F(StagedLine, AFollowerDoesNotWaitAtALeaderThatHasHadItsTurn) {
   const std::uint32_t leader = first_of(1);
   const std::uint32_t owner = first_of(2);
   ASSERT_TRUE(story.finish(store(owner)));
+  unheard = owner;
   hold_requests(steward, {owner, leader});
   const Pending<Mapped> leaders_turn = store(leader);
   std::vector waiting{store(first_of(3)), store(first_of(4))};
