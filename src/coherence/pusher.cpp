@@ -176,7 +176,11 @@ Pusher::Granted Pusher::grant(Peer reader, const msg::Import& import) {
       if (awaited) context_.wake_at(context_.now + look_at_woken_thread);
       busy |= awaited || (contested(page) && !only_awaits_own_turn(page) && !planted("imported-amid-round"));
       // A rank can send only what it can load.
-      if (!page.resident()) busy = page.demand().read = true, table_.wake(page);
+      busy |= !page.resident();
+      // A step that cannot map it yet would bring the turn back here, again and again.
+      if (!page.resident() &&
+          (!std::exchange(page.demand().read, true) || planted("import-wakes-without-end")))
+        table_.wake(page);
       if (exports_.may_join(page, reader)) pages.push_back(&page);
     });
   });

@@ -186,6 +186,36 @@ TEST_F(DirectStrips, AnImportThatIsAskedForAmidInvalidationsWaitsForThem) {
   EXPECT_EQ(story.load(reader()), 22);
 }
 
+// Nobody may map a page while a lock's holder saves a write to it. The simulator sees a node that spins.
+TEST_F(DirectStrips, AnImportOfAPageThatCannotBeMappedYetLeavesItsNodeIdle) {
+  store_and_send(20);
+  const NodeId owner = writer().machine().id();
+  Process& holder = writer();
+  ASSERT_EQ(story.outcome(holder.call(call::Sync{})), Outcome::ok);
+  ASSERT_EQ(story.outcome(holder.call(call::Lock{{LockSpace::program, 7}})), Outcome::ok);
+  bool saving = false;
+  bool asked = false;
+  story.fabric().tap = [&](NodeId, NodeId to, const Batch& batch) {
+    if (carries<msg::Save>(batch)) return saving = true, false;
+    if (asked) return to != owner;
+    for (Message& message : const_cast<Batch&>(batch).numbered) {  // NOLINT(*-const-cast)
+      const auto* const request = std::get_if<msg::Request>(&message);
+      if (request == nullptr || to != owner || !saving || std::exchange(asked, true)) continue;
+      message = msg::Import{request->subject,          1, request->from.number, request->serial, 1, {},
+                            reader().roster()->address};
+    }
+    return true;
+  };
+  const Pending<Answer> write = story.begin(holder.write(Story::word, 21));
+  ASSERT_TRUE(story.wait_until([&] { return saving; }, Story::bound));
+  story.begin(reader().touch(Story::word.page, Access::read));
+  story.wait(Story::lease / 6);
+  EXPECT_TRUE(asked);
+  story.lose_nothing();
+  EXPECT_EQ(story.outcome(write), Outcome::ok);
+  EXPECT_EQ(story.load(reader()), 21);
+}
+
 // A request for an import that has long ended comes now, in the place of another message.
 TEST_F(DirectStrips, AnOvertakenRequestDoesNotHideALaterImportFromInvalidations) {
   store_and_send(20);
