@@ -199,11 +199,12 @@ class Trial {
 
   // Timers are for failures. One that a fault-free run waits for hides a missing message or wake-up.
   // Random advice asks for timers, and the bound has room for two of its longest. A wait that meets more may
-  // take little longer than those.
+  // take little longer than those. The stops of unlucky ranks count as such timers.
   void require_no_stall(NodeId node, Duration waited, bool for_lock) {
     Duration advised{};
     Time counted_from = world_.now();  // Stays that overlap count once.
-    for (const auto& [end, stay] : cluster_.longest_stays | std::views::reverse) {
+    for (const auto& [end, stay] : cluster_.own_delays | std::views::reverse) {
+      if (end <= world_.now() - waited) break;
       const Time start = std::max(end - stay, world_.now() - waited);
       advised += std::max(std::min(end, counted_from) - start, Duration{});
       counted_from = std::min(counted_from, start);

@@ -1,6 +1,8 @@
 // The machines and the network between them.
 #pragma once
 
+#include <map>
+
 #include "checks/witness.h"
 #include "world/fabric.h"
 #include "world/machine.h"
@@ -49,8 +51,9 @@ class Cluster {
   bool random_advice = false;  ///< For the nodes that start from now on.
   /// As in FakeMemory, for nodes that start from now on.
   std::uint64_t looks_at_unmapping = 0;
-  /// When each ended that such advice had asked for, and how long it was.
-  std::vector<std::pair<Time, Duration>> longest_stays;
+  /// Delays that the simulator itself has caused, by their ends: the longest stays that random advice has
+  /// asked for, and the stops of unlucky ranks.
+  std::multimap<Time, Duration> own_delays;
   bool lock_abandoned = false;  ///< A process has ended or been fenced while it held or awaited a lock.
   /// Locks that were found broken after a restore, which may have brought back a part of a section.
   std::uint64_t sections_restored = 0;

@@ -101,7 +101,9 @@ Task FakeDirect::wait(call::Wait wait, bool& over) {
 
 bool FakeDirect::stops(std::coroutine_handle<> rest) {
   if (!unlucky_ || !world_.random.percent(30)) return false;
-  process_.later(world_.random.scaled(longest_stop_), rest);
+  const Duration stop = world_.random.scaled(longest_stop_);
+  process_.machine().cluster().own_delays.emplace(world_.now() + stop, stop);
+  process_.later(stop, rest);
   return true;
 }
 

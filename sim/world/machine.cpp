@@ -31,7 +31,7 @@ void Machine::start() {
   memory_->looks_at_unmapping = cluster_.looks_at_unmapping;
   const AdvisorMaker at_random = [this](Advice& advice) {
     return std::make_unique<RandomAdvisor>(advice, world_.random.next(), [this](Duration stay) {
-      cluster_.longest_stays.emplace_back(world_.now(), stay);
+      cluster_.own_delays.emplace(world_.now(), stay);
     });
   };
   engine_ =
