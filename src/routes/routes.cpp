@@ -254,10 +254,14 @@ std::optional<Path> Routes::corner(NodeId peer) {
 NodeId Routes::onward(NodeId peer) {
   const Route& route = this->route(peer);
   if (!suspect(route, Way::direct)) return peer;
-  for (const Offer& offer : offers(route)) {
-    if (offer.shape == Shape::sound && offer.echoed >= route[Way::direct].asked) return offer.path.hop;
+  // One that has worked since the direct way broke is the better guess, even while a race doubts it.
+  Offers offers = this->offers(route);
+  for (Offer& offer : offers) {
+    if (offer.echoed < route[Way::direct].asked) offer.shape = Shape::closed;
   }
-  return peer;
+  const Offer& chosen = best(offers);
+  const Shape worst = planted("doubted-detour-is-left") ? Shape::sound : Shape::suspect;
+  return chosen.shape <= worst ? chosen.path.hop : peer;
 }
 
 bool Routes::abandoned(NodeId peer, Way way) {
@@ -290,7 +294,9 @@ void Routes::stamp(Batch& batch, Path path) {
   batch.tip = recommends ? good_relay_.value_or(context_.self.node) : context_.self.node;
   batch.keeps_rounds = rounds_.active();
   if (batch.wants_answer) route[path.way].note_sent(batch.number, context_.now);
-  if (path.way != Way::direct) route.carried_at = context_.now;
+  // The slack would make a late peer look punctual again as soon as a search for it begins.
+  if (path.way != Way::direct && (!batch.trial || planted("search-excuses-lateness")))
+    route.carried_at = context_.now;
 }
 
 void Routes::take_arrival(const Batch& batch) {

@@ -1,5 +1,6 @@
 // Finding a way to a peer whose echoes are late. Every host gets its turn as the relay, so one that works is
 // found in a bounded time. But most late peers are dead or overloaded, so the search is rationed.
+#include "core/planted.h"
 #include "routes/routes.h"
 
 namespace fdsm {
@@ -43,6 +44,18 @@ std::vector<NodeId> Routes::tick(const std::function<bool(NodeId)>& wanted) {
   // When many answers are late the cause is seldom in the ways.
   const Duration brisk = timing.tick * std::clamp<std::size_t>(std::exchange(searches_, 0) / 2, 1, 5);
   std::vector<Route*> due;
+  // Its last batches went to a courier that has fallen silent. The next heartbeat may be too late for a
+  // lease.
+  std::vector<NodeId> unrepeated;
+  const auto left_unrepeated = [&](const Route& route) {
+    const auto last = std::ranges::max_element(route.trails, {}, &Trail::sent);
+    const auto way = static_cast<Way>(last - route.trails.begin());
+    const auto used_since = [&](const Trail& trail) { return trail.sent >= last->asked; };
+    if ((way != Way::row && way != Way::column) || last->asked == 0 || last->sent + 1 != route.next_number)
+      return false;
+    return doubtful(hop(route, way).value_or(route.peer)) &&
+           std::ranges::count_if(route.trails, used_since) == 1 && abandoned(route.peer, way);
+  };
   std::optional<std::uint32_t> lost_machine;
   bool several_lost = false;
   for (Route& route : routes_.awake()) {
@@ -51,6 +64,8 @@ std::vector<NodeId> Routes::tick(const std::function<bool(NodeId)>& wanted) {
       route.search.tried = 0;
       route.search.guess.reset();
       route.search.found_at = now;
+      if (left_unrepeated(route) && wanted(route.peer) && !planted("lost-heartbeat-awaits-the-next"))
+        unrepeated.push_back(route.peer);
       continue;
     }
     if (!wanted(route.peer)) continue;
@@ -82,6 +97,9 @@ std::vector<NodeId> Routes::tick(const std::function<bool(NodeId)>& wanted) {
     if (!probes_.take(route->peer)) continue;
     route->search.due = true;
     peers.push_back(route->peer);
+  }
+  for (const NodeId peer : unrepeated) {
+    if (peers.size() < steps_a_tick && probes_.take(peer)) peers.push_back(peer);
   }
   return peers;
 }

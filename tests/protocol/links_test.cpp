@@ -72,6 +72,73 @@ class TwoLinks : public testing::Test {
   const Duration tick = one.context.timing.tick;
 };
 
+/// The routes of the first node in a square of nine by nine, with echoes in the test's hands.
+class OneNodesRoutes : public testing::Test {
+ protected:
+  OneNodesRoutes() {
+    end.context.hosts.resize(81);
+    rounds.follow_hosts();
+  }
+
+  /// Returns the batch's number.
+  std::uint64_t send(NodeId to, Path path) {
+    Batch batch{.to = {to}, .wants_answer = true};
+    routes.stamp(batch, path);
+    return batch.number;
+  }
+
+  bool is_due_a_batch(NodeId peer) {
+    end.context.now += end.context.timing.tick;
+    return std::ranges::count(routes.tick([](NodeId) { return true; }), peer) != 0;
+  }
+
+  Story lender{5};
+  End end{0, lender.host(NodeId{0})};
+  Rounds rounds{end.context};
+  ProbeBudget probes{end.context};
+  Routes routes{end.context, rounds, probes};
+};
+
+TEST_F(OneNodesRoutes, ARaceSendsNoOthersBatchesDownAWayThatHasLongBeenDead) {
+  constexpr NodeId peer{1};
+  constexpr Path direct{Way::direct, peer};
+  constexpr Path detour{Way::relay, NodeId{2}};
+  send(peer, direct);
+  end.context.now += end.context.timing.lease;
+  Batch answer{.from = {peer}, .echoes = {.relay = detour.hop}};
+  answer.echoes.newest[raw(Way::relay)] = send(peer, detour);
+  routes.take_echoes(answer);
+  ASSERT_EQ(routes.onward(peer), detour.hop);
+
+  send(peer, detour);
+  routes.begin_race(peer, {.path = detour, .trials = {direct}, .race = true});
+  EXPECT_EQ(routes.onward(peer), detour.hop);
+}
+
+TEST_F(OneNodesRoutes, AHeartbeatGoesAgainOnceItsCourierIsLate) {
+  constexpr NodeId peer{10};
+  constexpr NodeId courier{1};
+  send(courier, {Way::direct, courier});
+  send(peer, {Way::row, courier});
+  while (!is_due_a_batch(peer)) ASSERT_FALSE(routes.late(courier));
+  EXPECT_TRUE(routes.late(courier));
+
+  const Path other = routes.plan(peer, {}).path;
+  EXPECT_NE(other.hop, courier);
+  send(peer, other);
+  EXPECT_FALSE(is_due_a_batch(peer));
+}
+
+TEST_F(OneNodesRoutes, ACourierStaysLateWhileAWayToItIsSought) {
+  constexpr NodeId courier{1};
+  end.context.round_trip = 30ms;
+  send(courier, {Way::direct, courier});
+  while (!routes.late(courier)) end.context.now += 1ms;
+  Batch trial{.to = {courier}, .trial = true, .wants_answer = true};
+  routes.stamp(trial, {Way::relay, NodeId{2}});
+  EXPECT_TRUE(routes.late(courier));
+}
+
 TEST_F(TwoLinks, BulkLeavesAfterOtherMessagesAndWaitsUntilItHasBeenRead) {
   one.links.send(other.context.self, msg::Dropped{});
   EXPECT_NEAR(fill_window(), BulkWindow::narrow, 2 * page_size);
