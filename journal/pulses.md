@@ -90,7 +90,8 @@ At 100 nodes, a third of the time is the kernel's, for 53 turns a second, and th
 - A report that crossed the pulse on its way passed for the child's report on the next. So the parent did not wait, and the next report crossed too.
   In seed 262 of `PulseSeeds.NoLease*`, seven nodes of twelve were still absent after 40 calm leases, and all sent heartbeats at the old rate. No lease was too long. A parent now waits for such a child.
 - A keeper doubted a quiet tenant only after three quarters of a lease and its patience, counted from the last pulse. One with 0.12 s of grace took a save from a host whose clock had stood still for a lease.
-  `Pulse.NothingIsSaved*` showed that in 2 of 12 shakes. The limit is now half a lease with no patience, and 24 shakes pass. No story stages that grace yet.
+  `Pulse.NothingIsSaved*` showed that in 2 of 12 shakes. The limit is now half a lease with no patience, and 24 shakes pass. `Pulse.NorIfASlowNetwork*` stages that grace, and catches the old limit in 6 of 6 shakes.
+  A node that had grace before its standstill is not quiet. Its keepers take its saves for as long as their patience has kept its lease.
 
 ## What is left
 

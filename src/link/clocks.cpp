@@ -59,8 +59,10 @@ bool Clocks::admits(const Batch& batch, const Context& context, Duration patienc
     const bool long_quiet =
         pulsed_at_ > last_heard_->here + context.timing.lease && !planted("quiet-hides-standstill");
     // A pulse may come well after the peer's last sign of life, so its absence counts sooner.
+    const Duration absence =
+        planted("patience-hides-standstill") ? context.timing.stranded + patience : context.timing.standstill;
     const bool doubtful =
-        long_quiet ? silence > context.timing.standstill
+        long_quiet ? silence > absence
                    : silence > context.timing.stranded + patience && missed > context.timing.standstill;
     if (doubtful && !planted("stopped-clock-saves")) {
       doubted_since_ = std::min(doubted_since_, now);

@@ -168,7 +168,7 @@ TEST(Pulse, ItDoesNotReviveTheCopyOfAReaderThatWasEvicted) {
 }
 
 /// It has been quiet for so long that drift could explain the standstill to any of its keepers.
-TEST(Pulse, NothingIsSavedThatAQuietHostHasComputedAfterAStandstill) {
+void nothing_is_saved_after_a_standstill(Duration distance_meanwhile) {
   QuietCluster story{24};
   const NodeId host = story.leaf();
   Process& program = *story.programs[raw(host)];
@@ -182,7 +182,9 @@ TEST(Pulse, NothingIsSavedThatAQuietHostHasComputedAfterAStandstill) {
   story.pause(host);
   // The keepers cannot reset the shard meanwhile, and so would still take its saves.
   story.lose([=](NodeId from, NodeId to, const Batch&) { return to == host || (keeps(from) && keeps(to)); });
+  story.fabric().conditions.distance = distance_meanwhile;
   story.wait(Story::lease);
+  story.fabric().conditions.distance = {};
   story.host(host).lose_time(story.now() - stopped);
   story.host(host).resume();
 
@@ -195,6 +197,14 @@ TEST(Pulse, NothingIsSavedThatAQuietHostHasComputedAfterAStandstill) {
   EXPECT_NE(story.outcome(sync), Outcome::ok);
   EXPECT_FALSE(program.alive());
   EXPECT_EQ(story.read(story.leaf(1), 10s), old_value);
+}
+
+TEST(Pulse, NothingIsSavedThatAQuietHostHasComputedAfterAStandstill) {
+  nothing_is_saved_after_a_standstill({});
+}
+
+TEST(Pulse, NorIfASlowNetworkHasMadeItsKeepersPatientMeanwhile) {
+  nothing_is_saved_after_a_standstill(150ms);
 }
 
 TEST(Pulse, AClockThatLeapsEndsNoOtherHostsPrograms) {
