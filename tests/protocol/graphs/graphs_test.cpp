@@ -63,12 +63,11 @@ TEST(Graphs, InTheSteadyStateNoRankFaultsAndNoNodeHandlesAPage) {
   });
 }
 
-// About one draw in 400 is not steady by then. Draws are tried until one is found.
+// About one draw in 400 is not steady by then. This one is not in nearly half of its runs.
 TEST(Graphs, RanksThatShareANodeAreNeverSlowToLearn) {
+  const Graph graph{585};
   bool steady = true;
-  for (std::uint64_t seed = 585; steady && seed < 4000; ++seed) {
-    const Graph graph{seed};
-    if (graph.ranks.size() == graph.nodes) continue;
+  for (std::uint64_t seed = 1; steady && seed <= 40; ++seed) {
     DrawnJob job{graph, seed};
     job.start();
     learn(job);
