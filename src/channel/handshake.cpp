@@ -5,6 +5,9 @@
 #include <cstring>
 
 namespace fdsm {
+
+static_assert(Welcome::current_version != 6 || sizeof(Welcome) == 120, "another form needs another version");
+
 namespace {
 
 struct alignas(cmsghdr) Control {

@@ -112,7 +112,7 @@ std::vector<Trait> results_of_libm(const std::set<std::string>& callers) {
   std::fenv_t programs{};
   std::fegetenv(&programs);
   std::fesetenv(FE_DFL_ENV);
-  Trait trait{.name = "libm", .difference = "a libm that gives other bits"};
+  Trait trait{.name = "libm:", .difference = "a libm that gives other bits"};
   for (const std::string& name : called) {
     void* const function = ::dlsym(libm, name.c_str());
     trait.name += " " + name;

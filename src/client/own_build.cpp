@@ -207,7 +207,7 @@ void OwnBuild::look_at_numerics(const std::string& owner, const std::set<std::st
   std::vector<numerics::Trait> traits = numerics::results_of_libm(linked);
   std::ranges::copy(numerics::kernels_of_blas(), std::back_inserter(traits));
   for (const auto& [name, value, difference] : traits) {
-    const job::Library entry{short_digest_of(owner + "/" + name), short_digest_of(value)};
+    const job::Library entry{short_digest_of(owner + name), short_digest_of(value)};
     if (traits_.emplace(entry.name, difference).second) own_.libraries.insert(own_.libraries.begin(), entry);
   }
   lack_ = numerics::lack_of_threads();

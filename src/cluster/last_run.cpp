@@ -20,10 +20,6 @@ std::optional<LastRun> LastRun::read(const std::filesystem::path& note) {
   return text >> last.cluster >> last.hosts ? std::optional{last} : std::nullopt;
 }
 
-void LastRun::write(const std::filesystem::path& note) const {
-  // An older note would have this cluster taken for one that is left over.
-  if (read(note) != *this && !write_private_file(note, fmt::format("{} {}\n", cluster, hosts)))
-    ::unlink(note.c_str());
-}
+std::string LastRun::text() const { return fmt::format("{} {}\n", cluster, hosts); }
 
 }  // namespace fdsm::launch

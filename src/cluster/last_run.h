@@ -16,7 +16,7 @@ struct LastRun {
   [[nodiscard]] static std::filesystem::path note(const std::filesystem::path& notes, std::uint64_t job,
                                                   const std::string& folder);
   [[nodiscard]] static std::optional<LastRun> read(const std::filesystem::path& note);
-  void write(const std::filesystem::path& note) const;
+  [[nodiscard]] std::string text() const;
 };
 
 }  // namespace fdsm::launch

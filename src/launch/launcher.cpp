@@ -476,13 +476,22 @@ Tried<> Launcher::take_up_attempt() {
     JOB_TRY(submit(job::NoteInput{attempt, raw(inputs_.mark_of_standard())}));
   }
   if (!record_.runs(attempt)) return {};
+  if (has_rank_zero) JOB_TRY(input_watch_.consult_mirror(*connection_, record_, call_timeout_));
+  const job::CoreCounts shares = supervisor_.shares_of_cores(placement);
+  const auto core_counts = job::settle_core_counts(*connection_, record_, shares, call_timeout_);
+  JOB_TRY(core_counts);
+  if (has_rank_zero && record_.attempts == 1 && core_counts->at(0) < shares.at(0)) {
+    say("rank 0 keeps the {} that it began with, and not {}, since other threads may give other bits. "
+        "--resume takes them all",
+        counted(core_counts->at(0), "core"), shares.at(0));
+  }
   const RankInputs::Share share{
       needed.any(), has_rank_zero,
       input_noted_in_ == attempt ? std::nullopt : std::optional{InputMark{record_.input}}};
   const auto start_ranks = [&](RankInput input) {
     if (record_.filling == 0) std::ranges::copy(input_watch_.follow(), std::back_inserter(input.environment));
     if (record_.filling == 0) *order_.has_started_ranks = true;
-    return supervisor_.start_ranks({record_.cluster, attempt}, placement, input);
+    return supervisor_.start_ranks({record_.cluster, attempt}, placement, *core_counts, input);
   };
   attempt_.emplace(supervisor_, record_, order_, call_timeout_);
   if (!succession_watch_) succession_watch_.emplace(supervisor_);

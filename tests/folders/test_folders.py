@@ -22,7 +22,7 @@ print("ready")
 while True:
     with listener.accept()[0] as program:
         try:
-            program.send(struct.pack("QI", 0x6664736D70726F67, 999))
+            program.send(struct.pack("QI", 0x6664736D70726F67, int(sys.argv[2])))
         except OSError:
             pass
 """
@@ -130,11 +130,18 @@ class Folders(UserTest):
     def test_a_node_of_another_version_is_named_at_once(self) -> None:
         with cluster(self.dir, nodes=5):
             pass
-        with Background(sys.executable, "-uc", OTHER_VERSION, self.dir / "node-0") as node:
+        with Background(sys.executable, "-uc", OTHER_VERSION, self.dir / "node-0", 999) as node:
             node.await_line("ready")
             for words in ["status"], ["arrays"], ["where", "0"], ["cluster", "up"]:
                 self.refused("speaks version 999", *words, "--dir", self.dir)
             self.refused("speaks version 999", "run", "-n", 1, "--dir", self.dir, "--", "true")
+
+    def test_so_is_one_of_a_release_that_had_this_number_for_another_form(self) -> None:
+        with cluster(self.dir, nodes=5):
+            pass
+        with Background(sys.executable, "-uc", OTHER_VERSION, self.dir / "node-0", 6) as node:
+            node.await_line("ready")
+            self.refused("is of an earlier release of fdsm", "arrays", "--dir", self.dir)
 
     def test_a_hostile_description_is_refused_in_a_line_of_text(self) -> None:
         with cluster(self.dir, nodes=5):

@@ -270,6 +270,23 @@ class Numerics(BuildTest):
         self.assert_refused("for SkylakeX", self.job("--continue", variables=["OPENBLAS_CORETYPE=SkylakeX"]))
         self.assert_sums([10, 10], self.job("--continue", variables=["OPENBLAS_CORETYPE=Haswell"]))
 
+    @unittest.skipIf(len(os.sched_getaffinity(0)) < 2, "needs two processors")
+    def test_only_a_blas_with_threads_is_refused_too_few_cores(self):
+        def on(count, *variables):
+            cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:count]))
+            return ["-u", "OMP_NUM_THREADS", "-u", "OPENBLAS_NUM_THREADS", *variables, "taskset", "-c", cores]
+
+        def begin_and_go_on(*variables):
+            status, output = self.job("--fresh", "--no-bind", event="exit 1", variables=on(2, *variables))
+            self.assertEqual(status, 3, output)
+            return self.job("--continue", "--no-bind", variables=on(1, *variables))
+
+        self.assert_sums([10, 10], begin_and_go_on())
+        self.link_blas()
+        self.assert_sums([10, 10], begin_and_go_on("OPENBLAS_NUM_THREADS=1"))
+        self.assert_refused("too few cores for the threads of its BLAS", begin_and_go_on())
+        self.assert_sums([10, 10], self.job("--continue", "--no-bind", variables=on(2)))
+
     @unittest.skipUnless(attempt("unshare", "-rm", "true")[0] == 0, "needs user namespaces")
     def test_the_systems_libm_may_be_upgraded_if_what_the_program_calls_gives_the_same_bits(self):
         libm = Path(run("cc", "-print-file-name=libm.so.6").strip()).resolve()

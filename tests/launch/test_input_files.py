@@ -331,6 +331,24 @@ class OnHosts(InputTest):
         Path("file").write_text("2")
         self.assert_refused(self.launchers([0, 1, 3, 4], read, ""))
 
+    def test_rank_zeros_are_compared_after_its_host_is_gone_although_hosts_share_no_folder(self):
+        shared = self.where
+
+        def where(host):
+            (self.folder / f"home-{host}").mkdir(exist_ok=True)
+            if not (own := self.folder / f"home-{host}/key").exists():
+                own.touch(0o600), own.write_text("7" * 64)
+            return shared(host, f"home-{host}/key")
+
+        self.where = where
+        self.bring_up(5)
+        read = f"rank == 0 and {READ}"
+        self.assertEqual(self.launchers(range(5), read, "", END="sys.exit(3)")[0], 3)
+        Path("file").write_text("2")
+        self.assert_refused(self.launchers(range(1, 5), read, ""))
+        Path("file").write_text("1")
+        self.assert_finishes(self.launchers(range(1, 5), read, ""), 3)
+
     def stop_on_a_cluster_that_stays_up(self, read):
         self.bring_up(5)
         self.where = lambda host: ["--dir", self.dir_of(host)]

@@ -229,6 +229,20 @@ class Elsewhere(HostsTest):
             self.stop_file.touch()
             self.assert_refused(self.step([4, 5, 6], "--continue", JOB_ID="8"), "would start over here")
 
+    def test_nor_if_the_notes_could_not_be_written_when_it_began(self) -> None:
+        self.list_hosts(6)
+        self.stop(self.step([1, 2, 3]))
+        notes = [*self.folder.glob(".fdsm-unfinished-*"), *self.folder.glob(".fdsm-last-*")]
+        for note in notes:
+            note.unlink(), note.mkdir()
+        tasks = self.step([1, 2, 3], "--continue")
+        eventually(lambda: len(list(self.folder.glob("host-*/run/rank-*.pid"))) == 2, "all ranks ran")
+        for note in notes:
+            note.rmdir()
+        self.stop(tasks)
+        self.stop_file.touch()
+        self.assert_refused(self.step([4, 5, 6], "--continue", JOB_ID="8"), "would start over here")
+
     def test_but_a_job_goes_on_if_only_one_disk_was(self) -> None:
         self.list_hosts(5)
         self.stop(self.step([1, 2, 3, 4, 5]))

@@ -58,9 +58,13 @@ Result<std::vector<Fd>> receive_welcome(int socket, const std::string& path, Tim
   }
   if (welcome.magic != Welcome::expected_magic) return fail(path + " is not an fdsm node's socket");
   if (welcome.version != Welcome::current_version || received->length != sizeof welcome) {
-    return fail("the node at " + path + " speaks version " + std::to_string(welcome.version) +
-                " to its programs, and this library version " + std::to_string(Welcome::current_version) +
-                "; use the library that was installed with it");
+    // Releases up to 0.4.0 have all called their forms version 6.
+    const std::string difference =
+        welcome.version == Welcome::current_version
+            ? " is of an earlier release of fdsm, which this library cannot talk to"
+            : " speaks version " + std::to_string(welcome.version) +
+                  " to its programs, and this library version " + std::to_string(Welcome::current_version);
+    return fail("the node at " + path + difference + "; use the library that was installed with it");
   }
   if (received->files.size() < Welcome::file_count) {
     return fail_errno("cannot receive the node's files", EMFILE);

@@ -56,10 +56,6 @@ class Supervisor {
   /// Starts those ranks, with so many cores. The first of them gets `input`.
   [[nodiscard]] Result<> start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement,
                                      const job::CoreCounts& counts, RankInput input);
-  [[nodiscard]] Result<> start_ranks(job::Ticket ticket, const std::vector<NodeId>& placement,
-                                     RankInput input) {
-    return start_ranks(ticket, placement, shares_of_cores(placement), std::move(input));
-  }
   void start_stand_in(const job::Ticket& ticket, NodeId node);
   /// And their stand-ins.
   void kill_ranks();
