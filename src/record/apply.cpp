@@ -431,14 +431,15 @@ Verdict on(JobRecord& record, const EndRun& event) {
     finish_filling(record);
     return accepted;
   }
-  if (event.status == 0 && record.blame == Blame::program) {
+  if (event.status == 0 && record.blame == Blame::program && record.unattached != 0) {
     end_run(record, State::failed, 1,
             "rank " + std::to_string(record.unattached - 1) +
                 " is a script or driver that exited without attaching, so its program may never have "
                 "started. Run a command that does not use the block without fdsm");
     return accepted;
   }
-  record.blame = event.blame;
+  // After an abort, only a loss explains more.
+  record.blame = record.unattached == 0 ? std::max(record.blame, event.blame) : event.blame;
   end_run(record, event.status == 0 ? State::finished : State::failed, event.status, event.why);
   return accepted;
 }
@@ -473,9 +474,16 @@ Verdict on(JobRecord& record, const NoteInput& event) {
   return accepted;
 }
 
+Verdict on(JobRecord& record, const NoteAbort& event) {
+  if (!record.runs(event.attempt)) return overtaken;
+  if (record.blame == Blame::program) return needless;
+  record.blame = Blame::program;
+  return accepted;
+}
+
 Verdict on(JobRecord& record, const NoteUnattached& event) {
   if (!record.runs(event.attempt)) return overtaken;
-  if (record.blame == Blame::program || (record.unattached != 0 && !event.was_wrapper)) return needless;
+  if (record.unattached != 0 && (record.blame == Blame::program || !event.was_wrapper)) return needless;
   if (event.was_wrapper) record.blame = Blame::program;
   record.unattached = event.rank + 1;
   return accepted;

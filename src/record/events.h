@@ -177,6 +177,11 @@ struct AskToStop {
   Stopper by = Stopper::user;
 };
 
+/// A rank calls MPI_Abort. The run goes on until MPI has ended it, so that its last words get out.
+struct NoteAbort {
+  std::uint32_t attempt = 0;
+};
+
 struct NoteInput {
   std::uint32_t attempt = 0;
   std::uint32_t mark = 0;
@@ -327,11 +332,11 @@ struct UndoLoad {
 
 struct Event
     : std::variant<BeginRun, BeginJob, FallBack, BeginAttempt, LoseAttempt, OfferNodes, Drain,
-                   ReplaceStraggler, WithdrawNodes, RemoveHost, EndRun, Abandon, AskToStop, NoteInput,
-                   NoteUnattached, NoteBuild, ShunHosts, NoteChange, NoteMove, NoteKeeping, HoldBlock,
-                   OrderRestore, ConcludeRestore, CloseBlock, ReopenBlock, Commit, OrderLoneRestore, Rewound,
-                   AcceptLoss, PinCheckpoint, PinForArchive, Unpin, FenceLoader, BeginLoad, CancelLoad,
-                   NoteNames, UndoLoad, ReserveBlock, NoteMemoryCheckpoint> {
+                   ReplaceStraggler, WithdrawNodes, RemoveHost, EndRun, Abandon, AskToStop, NoteAbort,
+                   NoteInput, NoteUnattached, NoteBuild, ShunHosts, NoteChange, NoteMove, NoteKeeping,
+                   HoldBlock, OrderRestore, ConcludeRestore, CloseBlock, ReopenBlock, Commit,
+                   OrderLoneRestore, Rewound, AcceptLoss, PinCheckpoint, PinForArchive, Unpin, FenceLoader,
+                   BeginLoad, CancelLoad, NoteNames, UndoLoad, ReserveBlock, NoteMemoryCheckpoint> {
   using variant::variant;
 };
 

@@ -89,6 +89,7 @@ std::vector<Event> events_for(const World& world) {
                             EndRun{r.run, 1},
                             Abandon{r.run, r.attempt, r.launchers},
                             AskToStop{r.run},
+                            NoteAbort{r.attempt},
                             NoteInput{r.attempt},
                             NoteChange{r.attempt},
                             NoteMove{},

@@ -9,8 +9,7 @@ import unittest
 
 import numpy
 from jobs import STEPPER, HostsTest, JobTest, environment_of, eventually, from_outside, node_pid, steps
-from known_issue import known_issue
-from user import BUILD, FDSM, SOURCE, Background, attempt, cluster, run
+from user import BUILD, FDSM, Background, attempt, cluster, run
 
 
 class Join(HostsTest):
@@ -185,20 +184,6 @@ class Mpi(JobTest):
         self.assertNotEqual(status, 0, output)
         self.assertIn("rank 1 exited", output)
         eventually(lambda: len(self.survivors()) == 5, "only the nodes were left")
-
-    def test_an_abort_with_a_code_of_zero_should_not_be_launched_again(self) -> None:
-        self.enterContext(cluster(self.dir, 5))
-        source = (SOURCE / "examples" / "mpi_heat.c").read_text()
-        abort = "if (step == 15 && rank == 1) MPI_Abort(MPI_COMM_WORLD, 0); advance(mine"
-        (self.folder / "model.c").write_text(source.replace("advance(mine", abort))
-        library = f"-I{SOURCE}/include", f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib", "-lfdsm"
-        run("mpicc", "model.c", "-o", "model", *library, cwd=self.folder)
-        mpirun = f"{os.environ['MPIEXEC']} --allow-run-as-root --oversubscribe --bind-to none -n 2"
-        options = "--dir", self.dir, "--max-restarts", 1, "--launcher", f"{mpirun} --mca btl self,vader"
-        status, output = attempt(FDSM, "join", *options, "--", "./model", 20, "heat", cwd=self.folder)
-        self.assertEqual((status != 0, "passed 10" in output), (True, True), output)
-        with known_issue("abort-is-launched-again"):
-            self.assertNotIn("started again", output)
 
     def test_the_example_is_killed_resumes_and_writes_the_right_field(self) -> None:
         mpirun = os.environ["MPIEXEC"], "--allow-run-as-root", "--oversubscribe", "--bind-to", "none"

@@ -258,6 +258,7 @@ extern "C" void __gmon_start__() {  // NOLINT(*-reserved-identifier,*-identifier
   if (constructed) gates::set_up();
   if (constructed) note_module(caller);
   if (constructed) step_in_front_of_gpus(caller);
+  if (constructed) step_in_front_of_mpi_abort(caller);
   if (follows_loading) step_in_front_of_openmp();
   if (follows_loading) step_in_front_of_mpi(caller);
 }

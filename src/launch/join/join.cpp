@@ -262,9 +262,12 @@ class Member {
       const job::JobRecord& record = enlistment_.record();
       const std::optional<RankReport> report = connection_.report(record.attempt, rank_);
       if (!report && exit.status() == 0) return tl::unexpected{Outcome::unavailable};
-      if (const auto casualty =
-              judge_rank(rank_, exit, report.value_or(RankReport{}), must_attach(record, order_)))
+      const RankReport known = report.value_or(RankReport{});
+      if (auto casualty = judge_rank(rank_, exit, known, must_attach(record, order_))) {
+        if (casualty->cause == Casualty::Cause::loss && has_aborted(exit, known))
+          casualty->cause = Casualty::Cause::failure;
         return job::refuse(blame(*casualty));
+      }
       const auto saved = job::ask(connection_, call::Sync{.whole_node = true}, call_timeout_);
       JOB_TRY(saved);
       if (saved->value >= record.attempt)
@@ -276,6 +279,14 @@ class Member {
       JOB_TRY(enlistment_.report_done());
       return "";
     });
+  }
+
+  /// The code of an MPI_Abort may be the status that a wrapper gives after a kill.
+  bool has_aborted(const Exit& exit, const RankReport& report) {
+    const std::optional<Exit> own = report.bad_end ? report.bad_end->exit : exit;
+    if (exit.signal != 0 || !own || own->signal != 0) return false;
+    const auto now = job::read_record(connection_, call_timeout_);
+    return now && now->run == run_ && now->blame == job::Blame::program;
   }
 
   std::string blame(const Casualty& casualty) {
