@@ -23,6 +23,11 @@ Status: current.
 Eight parts of 110 stories shared a limit each, so a new story moved all others to another part. Now each story is a test, and the failing line names it.
 The shake runs the same tests. The sanitized run takes the plain run's times, and starts the longest first.
 
+With sanitizers a story takes about eight times as long. Of the ten slowest that were not split, nine took 29 to 107 s of their 900, and one was cut off at 115 s.
+
+Two tests searched among seeds for a known issue, for a time that each change to the engine drew anew. With sanitizers the limit was only about twice the mean.
+One issue is [fixed](bugs/protocol/page-opens-before-its-push.md). The other's search now keeps to one graph, which was slow to learn in 18 of 40 runs, where one drawn graph in 400 is.
+
 ## Disk
 
 | change | gain |

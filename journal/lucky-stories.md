@@ -1,6 +1,6 @@
 # Stories that passed by their seed
 
-Status: current. Every story is shaken, and one is known to fail by chance.
+Status: current. Every story is shaken. Those that are left open here were traced later: see the last section.
 
 Any change to the engine moves the simulator's random numbers, and every such move failed 2 to 6 of the 745 stories. `FDSM_SHAKE=N` makes that move on purpose.
 Six shakes had shown 13 stories. Fifty shakes of the 683 quick ones showed 24 in all. Each was traced.
@@ -84,3 +84,14 @@ and the third not within the 0.9 s allowed. It was not fenced. Why that dial was
 ## Which shake CI takes
 
 The commit's hash gives it. A shake from the clock would fail a commit that had passed an hour before, for a story that one shake in a hundred breaks. This way each commit meets a new shake, and any run of that commit repeats it.
+
+## The third search
+
+| story | cause |
+| --- | --- |
+| `Turns/*` | [A request chased a moving page](bugs/protocol/request-chases-a-page.md) |
+| `Couriers.WriterKeepsItsLease*` | [A lost heartbeat awaited the next](bugs/protocol/lost-heartbeat-awaits-the-next.md) |
+| `KnownWaits/OneWayCuts.*` | [A race reopened a dead way](bugs/protocol/race-reopens-a-dead-way.md) |
+| `Habits.ACheckpointBetween*` | [A page was opened before its push](bugs/protocol/page-opens-before-its-push.md) |
+
+All four were faults of the engine. The shakes that showed the first three are the tests `protocol.shaken.*`.

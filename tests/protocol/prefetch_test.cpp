@@ -1,7 +1,6 @@
 // Programs that repeat themselves stop faulting, and still load what was written.
 #include <random>
 
-#include "../support/known_issue.h"
 #include "prefetch/streams.h"
 #include "story.h"
 
@@ -82,39 +81,29 @@ Task exchange_with_checkpoints(Story& story, Process& process, std::uint32_t ran
   }
 }
 
-bool no_load_waits_for_a_disk(std::uint64_t seed, bool learns_steady) {
+bool no_load_waits_for_a_disk(std::uint64_t seed) {
   constexpr Duration sync = 5ms;
   std::array<Progress, ranks> progress;
   Duration longest{};
   Story story{8, seed};
-  if (learns_steady) story.steady();
   for (const NodeId keeper : story.keepers()) story.host(keeper).disk().latency = sync;
   const std::vector<Process*> job = story.start_job(story.bystanders());
   for (std::uint32_t rank = 0; rank < ranks; ++rank) {
     Process& process = *job[rank];
     process.start_thread(exchange_with_checkpoints(story, process, rank, progress[rank], longest));
   }
-  EXPECT_TRUE(story.wait_until([&] { return progress[0].round == rounds / 3; }, 10s));
-  story.cluster().world().random.steady = false;
   EXPECT_TRUE(story.wait_until([&] { return progress[0].round == rounds; }, 10s));
   for (const Progress& rank : progress) EXPECT_EQ(rank.wrong_loads, 0);
   return longest < sync;
 }
 
 TEST(Habits, ACheckpointBetweenTheBarrierAndTheLoadsLeavesTheCopiesInPlace) {
-  EXPECT_TRUE(no_load_waits_for_a_disk(1, true));
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) EXPECT_TRUE(no_load_waits_for_a_disk(seed)) << seed;
 }
 
-// Seeds are tried until a page misses its pushes. Most must not.
-TEST(Habits, AlsoIfTheyAreLearntWithJitter) {
-  int misses = 0;
-  std::uint64_t seed = 1;
-  for (; seed <= 20; ++seed) misses += no_load_waits_for_a_disk(seed, false) ? 0 : 1;
-  EXPECT_LE(misses, 3);
-  // The miss is so rare that a shake's seeds may have none, which does not show that it is gone.
-  if (std::getenv("FDSM_SHAKE") != nullptr) return;
-  for (; misses == 0 && seed <= 6000; ++seed) misses += no_load_waits_for_a_disk(seed, false) ? 0 : 1;
-  KNOWN_ISSUE("habit-misses-its-pushes", misses == 0);
+// A save ends after its writer has reached the next barrier, whose script would open the page again.
+TEST(Habits, APageThatWasSavedForAPushIsNotOpenedFirst) {
+  for (const std::uint64_t seed : {568, 2244}) EXPECT_TRUE(no_load_waits_for_a_disk(seed)) << seed;
 }
 
 /// How many of the pages would still fault.

@@ -12,3 +12,5 @@ A real node would burn a core for up to a sixth of a lease. No data was wrong.
 **Test.** `DirectStrips.AnImportOfAPageThatCannot*`, with the planted bug `import-wakes-without-end`. Both seeds pass.
 
 **Cost.** None.
+
+Seed 212073 at fe6a1314 also spun, and may have had this cause. It was not replayed for this fix, so the README still lists it.

@@ -9,6 +9,6 @@ Two `Accept`s were lost so. Their route had just been echoed, so they were not k
 
 **Fix.** Batches that pass through a node choose as that node's own do: of the ways that have worked since the direct one broke, a suspect one is better than none.
 
-**Test.** `OneNodesRoutes.ARaceSendsNo*`, with the planted bug `doubted-detour-is-left`, and `protocol.shaken.one_way_cuts.*`.
+**Test.** `OneNodesRoutes.ARaceSendsNo*`, with the planted bug `doubted-detour-is-left`, and `protocol.shaken.one_way_cuts.*`. Of 580 runs afterwards, the slowest took 1.85 s. That is too few to show the old rate gone.
 
 **Cost.** None in calm weather.
