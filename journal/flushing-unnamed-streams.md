@@ -16,7 +16,7 @@ libstdc++ has no list of its file buffers.
 | **List them from open to close, and follow moves** | Chosen. Both calls are made inside libstdc++. A move that passes no gate is noticed, and refuses the checkpoint |
 
 They have no lock, so one that holds output beside another thread is refused, as other such buffers are.
-A static libstdc++ calls itself with no table between, and clang may inline libc++'s buffer. Neither can be seen, and that stays open.
+A static libstdc++ calls itself with no table between, and clang may inline libc++'s buffer. The second of these options has [since been built](bugs/output/ungated-cxx-stream.md).
 
 | For those | Why not |
 | --- | --- |

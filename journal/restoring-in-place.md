@@ -35,3 +35,14 @@ A copy made at each opening would cost every opening, and hang if one process ha
 | `syncfs` where it has opened or renamed a file, and `fdatasync` of those that it only holds | Chosen. A held file that has lost its name falls back on `syncfs` |
 
 The syncs of kept, NetCDF and HDF5 files stay: FUSE ignores `syncfs`, and undo files need their order.
+
+One rank took a checkpoint in memory at each of 100 steps, on ext4 on a virtual disk that other work also used. The heavy writer rewrote 300 MB, with pauses of 0.3 s and no sync.
+These are the means of a step in three runs, in ms.
+
+| In each step the rank | 0.4.0 | Now | 0.4.0, beside the writer | Now, beside the writer |
+| --- | --- | --- | --- | --- |
+| Writes nothing | 0.4 to 0.5 | 0.3 to 0.4 | 0.3 to 0.8 | 0.3 to 0.9 |
+| Adds to an open log that is not kept | 0.3 | 1.1 to 2.0 | 0.3 to 0.5 | 4.0 to 5.3 |
+| Writes a new file | 0.5 to 0.7 | 3.2 to 4.1 | 0.7 to 1.2 | 4.2 to 13.5 |
+
+By default `fdsm_step` spaces checkpoints by their cost, so a dearer one comes less often.

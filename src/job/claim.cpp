@@ -59,7 +59,7 @@ std::optional<fs::path> find_cover(const fs::path& anchor, std::uint64_t work) {
     const Fd claims = open_claims(path.parent_path());
     const std::string name = path.filename();
     for (std::size_t length = 1; claims && length <= name.size() + 1; ++length) {
-      const fs::path cover = anchor_of_prefix(path.parent_path() / (name + "/").substr(0, length));
+      fs::path cover = anchor_of_prefix(path.parent_path() / (name + "/").substr(0, length));
       if (Range{cover.filename().native(), work}.is_others(claims)) return cover;
     }
   }

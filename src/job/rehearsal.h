@@ -44,7 +44,7 @@ struct Rehearsal {
   static constexpr const char* folder_variable = "FDSM_REHEARSAL";
   /// Open MPI passes on to other hosts only the variables that begin so.
   static constexpr const char* forwarded_variable = "OMPI_FDSM_REHEARSAL";
-  /// A StepRange. If it is empty, the program's first few steps above zero are meant.
+  /// A StepRange. If it is empty, each job's first few steps above zero are meant.
   static constexpr const char* steps_variable = "FDSM_REHEARSAL_STEPS";
   static constexpr std::size_t usual_steps = 8;
 
@@ -59,12 +59,38 @@ struct Rehearsal {
     return std::nullopt;
   }
 
-  /// Has a file STEP.RANK for each checkpoint, with entries "KIND OFFSET DIGEST NAME" that end in a NUL.
-  [[nodiscard]] std::filesystem::path digests() const { return folder / "digests"; }
-  /// Exists only in the run that restarts. It has an empty file STEP for each kill.
-  [[nodiscard]] std::filesystem::path kills() const { return folder / "kills"; }
-  /// The same for each restore.
-  [[nodiscard]] std::filesystem::path restores() const { return folder / "restores"; }
+  /// One job of the run. Each of its folders is made at its first use, but for kills().
+  struct Job {
+    /// A link, whose text is the job's id. The first job to make it has this number.
+    [[nodiscard]] std::filesystem::path id() const { return folder / "id"; }
+    /// Its StepRange, once the first run has shown that.
+    [[nodiscard]] std::filesystem::path steps() const { return folder / "steps"; }
+    /// Has a file STEP.RANK for each checkpoint, with entries "KIND OFFSET DIGEST NAME" that end in a NUL.
+    [[nodiscard]] std::filesystem::path digests() const { return folder / "digests"; }
+    /// Exists only in the run that restarts. It has an empty file STEP for each kill.
+    [[nodiscard]] std::filesystem::path kills() const { return folder / "kills"; }
+    /// Among those, for the kill that plays a clean stop.
+    [[nodiscard]] std::filesystem::path stop() const { return kills() / "stop"; }
+    /// The same for each restore.
+    [[nodiscard]] std::filesystem::path restores() const { return folder / "restores"; }
+
+    std::filesystem::path folder;
+  };
+  /// From zero, in the order of their first restores or checkpoints.
+  [[nodiscard]] Job job(std::size_t number) const { return {folder / "jobs" / std::to_string(number)}; }
+  [[nodiscard]] std::size_t job_count() const {
+    std::size_t count = 0;
+    for (std::error_code missing; std::filesystem::is_symlink(job(count).id(), missing);) ++count;
+    return count;
+  }
+  /// Of all jobs, with the stops.
+  [[nodiscard]] std::ptrdiff_t kill_count() const {
+    std::ptrdiff_t count = 0;
+    std::error_code missing;
+    for (std::size_t number = job_count(); number-- > 0;)
+      count += std::ranges::distance(std::filesystem::directory_iterator{job(number).kills(), missing});
+    return count;
+  }
   /// Exists if ranks have joined that nobody else would start again.
   [[nodiscard]] std::filesystem::path unattended() const { return folder / "unattended"; }
   /// No process within the run's confinement can write to this.

@@ -37,6 +37,19 @@ std::string first_other_line(const fs::path& unbroken, const fs::path& restarted
 
 }  // namespace
 
+std::string pattern_of(std::string_view line) {
+  constexpr std::string_view digits = "0123456789";
+  std::string pattern;
+  for (std::size_t at = 0; at < line.size(); ++at) {
+    // A number takes its sign, point and padding with it, and an exponent counts as another.
+    const std::size_t next = line.find_first_not_of(" +-.", at);
+    const bool is_number =
+        next != std::string_view::npos && digits.find(line[next]) != std::string_view::npos;
+    if (!is_number || !pattern.ends_with('#')) pattern += is_number ? '#' : line[at];
+  }
+  return pattern;
+}
+
 std::string Thing::label() const {
   switch (kind) {
     case Kind::variable:
@@ -58,32 +71,38 @@ std::string Thing::label() const {
 Result<Evidence> Evidence::of(const Performance& performance) try {
   Evidence evidence;
   evidence.work_ = performance.work();
-  for (const fs::directory_entry& entry : fs::directory_iterator{performance.run.digests()}) {
-    const bool is_draft = entry.path().stem().has_extension();  // A killed rank may have left one.
-    if (!is_draft) FDSM_TRY(evidence.read_digests(entry));
+  evidence.jobs_ = performance.run.job_count();
+  for (std::size_t job = 0; job < evidence.jobs_; ++job) {
+    for (const fs::directory_entry& entry : fs::directory_iterator{performance.run.job(job).digests()}) {
+      const bool is_draft = entry.path().stem().has_extension();  // A killed rank may have left one.
+      if (!is_draft) FDSM_TRY(evidence.read_digests(entry, job));
+    }
   }
   FDSM_TRY(evidence.read_files(performance.run.copy()));
   auto output = read_file(performance.output());
   FDSM_TRY(output);
   evidence.output_ = std::move(*output);
   std::istringstream lines{evidence.output_};
-  for (std::string line; std::getline(lines, line);) evidence.digests_[{.thing = {Kind::line, line, ""}}];
+  for (std::string line; std::getline(lines, line);) {
+    evidence.digests_[{.thing = {Kind::line, line, ""}}];
+    ++evidence.patterns_[pattern_of(line)];
+  }
   return evidence;
 } catch (const fs::filesystem_error& error) {
   return fail_errno("cannot read " + error.path1().string(), error.code().value());
 }
 
-Result<> Evidence::read_digests(const fs::path& file) {
+Result<> Evidence::read_digests(const fs::path& file, std::size_t job) {
   const std::uint64_t step = std::stoull(file.stem());
   const std::string rank = file.extension().string().substr(1);
-  digests_[{step, {Kind::step, file.stem(), ""}}];
+  digests_[{step, {Kind::step, file.stem(), "", job}}];
   std::ifstream entries{file};
   int kind = 0;
   std::uint64_t offset = 0;
   std::uint64_t digest = 0;
   for (std::string name; std::getline((entries >> kind >> offset >> digest).ignore(), name, '\0');) {
     const bool is_variable = static_cast<Kind>(kind) == Kind::variable;
-    digests_[{step, {static_cast<Kind>(kind), name, is_variable ? rank : ""}}][offset] = digest;
+    digests_[{step, {static_cast<Kind>(kind), name, is_variable ? rank : "", job}}][offset] = digest;
   }
   return entries.eof() ? Result<>{} : fail("cannot read " + file.string());
 }
@@ -125,8 +144,15 @@ Result<> Evidence::read_plain_file(const fs::path& file, const Thing& thing) {
   return bytes.eof() ? Result<>{} : fail_errno("cannot read " + file.string());
 }
 
-bool Evidence::has_reached(std::uint64_t step) const {
-  return step == Sighting::at_end || digests_.contains({step, {Kind::step, std::to_string(step), ""}});
+bool Evidence::has_reached(const Sighting& sighting) const {
+  const auto& [step, thing] = sighting;
+  return step == Sighting::at_end ||
+         digests_.contains({step, {Kind::step, std::to_string(step), "", thing.job}});
+}
+
+std::size_t Evidence::count_like(const std::string& line) const {
+  const auto found = patterns_.find(pattern_of(line));
+  return found != patterns_.end() ? found->second : 0;
 }
 
 Evidence::Digests Evidence::digests_of(const Sighting& sighting) const {
@@ -140,15 +166,20 @@ std::optional<std::uint64_t> Evidence::lines_of(const Thing& thing) const {
 std::vector<Sighting> Evidence::differences_from(const Evidence& other) const {
   std::vector<Sighting> found;
   for (const auto& [sighting, digests] : digests_) {
-    const auto& [step, thing] = sighting;
+    const Thing& thing = sighting.thing;
     const auto twin = other.digests_.find(sighting);
     if (twin != other.digests_.end() && twin->second == digests) continue;
     // A kill may have left half a line before it.
     if (thing.kind == Kind::line && other.output_.find(thing.name + '\n') != std::string::npos) continue;
-    if (thing.kind == Kind::step || other.has_reached(step)) found.push_back(sighting);
+    if (thing.kind == Kind::step || other.has_reached(sighting)) found.push_back(sighting);
   }
   for (const auto& [sighting, digests] : other.digests_) {
-    if (sighting.thing.kind != Kind::line && has_reached(sighting.step) && !digests_.contains(sighting))
+    if (digests_.contains(sighting)) continue;
+    // What each start prints comes at least twice as often after a restart, and what each step prints less.
+    const std::string& line = sighting.thing.name;
+    if (sighting.thing.kind == Kind::line
+            ? count_like(line) > 1 && other.count_like(line) < 2 * count_like(line)
+            : has_reached(sighting))
       found.push_back(sighting);
   }
   std::sort(found.begin(), found.end());  // NOLINT(modernize-use-ranges): they have no other comparison.
@@ -157,9 +188,14 @@ std::vector<Sighting> Evidence::differences_from(const Evidence& other) const {
 
 std::string Evidence::describe(const Sighting& difference, const Evidence& restarted) const {
   const auto& [step, thing] = difference;
-  if (thing.kind == Kind::line) return "only the unbroken run prints " + thing.label();
-  if (thing.kind == Kind::step) return "only the unbroken run takes " + thing.label();
-  const std::string when = step == Sighting::at_end ? "at the end" : fmt::format("at step {}", step);
+  const std::string of_job =
+      jobs_ > 1 && thing.job != SIZE_MAX ? fmt::format(" of job {}", thing.job + 1) : "";
+  if (thing.kind == Kind::line)
+    return fmt::format("only the {} run prints {}", digests_.contains(difference) ? "unbroken" : "restarted",
+                       thing.label());
+  if (thing.kind == Kind::step) return "only the unbroken run takes " + thing.label() + of_job;
+  const std::string when =
+      step == Sighting::at_end ? "at the end" : fmt::format("at step {}{}", step, of_job);
   const bool zeros_are_left_out = thing.kind == Kind::array || thing.kind == Kind::page;
   if (const bool ours = digests_.contains(difference);
       !zeros_are_left_out && ours != restarted.digests_.contains(difference)) {

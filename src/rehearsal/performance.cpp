@@ -62,7 +62,7 @@ Result<int> run_command(const Performance& performance, const Fd& output, const 
       set(job::Rehearsal::steps_variable, performance.steps ? performance.steps->text() : ""),
       set("TMPDIR", run.folder / "tmp"), set("PWD", performance.work())};
   for (;;) {
-    const std::size_t kills = steps_in(run.kills()).size();
+    const std::ptrdiff_t kills = run.kill_count();
     const Fd input = open_input();
     const auto process = Process::start({.program = *program,
                                          .arguments = performance.command,
@@ -74,7 +74,7 @@ Result<int> run_command(const Performance& performance, const Fd& output, const 
     if (const int number = await(*process, signals, true); number != 0) return 128 + number;
     const int status = process->reap().value_or(Exit{.signal = SIGKILL}).status();
     // Under a bare mpirun, it is the user who gives the command again.
-    if (!fs::exists(run.unattended()) || steps_in(run.kills()).size() == kills) return status;
+    if (!fs::exists(run.unattended()) || run.kill_count() == kills) return status;
   }
 }
 

@@ -35,7 +35,7 @@ std::string last_lines(const fs::path& path) {
 class Director {
  public:
   Director(const Options& options, fs::path top, const Fd& signals)
-      : options_(options), top_(std::move(top)), signals_(signals), steps_(options.steps) {}
+      : options_(options), top_(std::move(top)), signals_(signals) {}
 
   Result<int> run() {
     FDSM_TRY(copy_working_folder(working_folder_, top_ / "start", top_, options_.copy_limit));
@@ -49,7 +49,9 @@ class Director {
       fmt::print("A restart does not work: {}\n", printable_lines(flaw));
       return not_exact;
     }
-    const std::set<std::uint64_t> kills = steps_in(kept("restarted").run.kills());
+    std::multiset<std::uint64_t> kills;
+    for (std::size_t number = 0; number < steps_.size(); ++number)
+      kills.merge(steps_in(kept("restarted").run.job(number).kills()));
     if (kills.empty())
       return fail("no restart was tried, since no step, checkpoint or detach follows those steps");
     const std::string restarts = kills.size() == 1
@@ -67,16 +69,20 @@ class Director {
 
  private:
   [[nodiscard]] Performance kept(const std::string& name) const {
-    return {{top_ / name}, working_folder_, options_.command, steps_};
+    return {{top_ / name}, working_folder_, options_.command, options_.steps};
   }
 
   /// Returns its status. All runs have the same path, which a program may put into its output.
   Result<int> play(const std::string& name, bool restarts) {
     const Performance performance = kept("run");
     const job::Rehearsal& run = performance.run;
-    for (const fs::path& folder : {run.digests(), run.restores(), run.own(), run.folder / "tmp"})
-      fs::create_directories(folder);
-    if (restarts) fs::create_directory(run.kills());
+    for (const fs::path& folder : {run.own(), run.folder / "tmp"}) fs::create_directories(folder);
+    for (std::size_t number = 0; number < steps_.size(); ++number) {
+      if (!steps_[number]) continue;
+      const job::Rehearsal::Job job = run.job(number);
+      fs::create_directories(restarts ? job.kills() : job.folder);
+      FDSM_TRY(write_private_file(job.steps(), steps_[number]->text()));
+    }
     std::vector<std::string> writable = options_.writable;
     writable.push_back(run.folder);
     const auto confinement = Confinement::to(writable);
@@ -112,36 +118,44 @@ class Director {
   }
 
   Result<> settle_steps() {
-    const std::set<std::uint64_t> all = steps_in(kept("unbroken").run.digests());
-    std::vector<std::uint64_t> chosen;
-    std::ranges::copy_if(all, std::back_inserter(chosen),
-                         [&](std::uint64_t step) { return steps_ ? steps_->has(step) : step != 0; });
-    if (chosen.empty()) {
-      return fail(fmt::format(
-          "no job has called fdsm_step or taken a checkpoint {}, so there is nothing to restart from. The "
-          "command must start one by `fdsm run` or `fdsm join`",
-          steps_ ? "in steps " + steps_->text() : "at a step above zero"));
+    const job::Rehearsal run = kept("unbroken").run;
+    const std::optional<job::StepRange>& given = options_.steps;
+    steps_.resize(run.job_count());
+    for (std::size_t number = 0; number < steps_.size(); ++number) {
+      std::vector<std::uint64_t> chosen;
+      std::ranges::copy_if(steps_in(run.job(number).digests()), std::back_inserter(chosen),
+                           [&](std::uint64_t step) { return given ? given->has(step) : step != 0; });
+      if (chosen.empty()) continue;
+      const std::uint64_t last = chosen[std::min(chosen.size(), job::Rehearsal::usual_steps) - 1];
+      steps_[number] = given.value_or(job::StepRange{chosen.front(), last});
     }
-    if (!steps_) steps_ = {chosen.front(), chosen[std::min(chosen.size(), job::Rehearsal::usual_steps) - 1]};
-    return {};
+    if (std::ranges::any_of(steps_, [](const auto& steps) { return steps.has_value(); })) return {};
+    return fail(fmt::format(
+        "no job has called fdsm_step or taken a checkpoint {}, so there is nothing to restart from. The "
+        "command must start one by `fdsm run` or `fdsm join`",
+        given ? "in steps " + given->text() : "at a step above zero"));
   }
 
-  /// Empty if the job has gone on from each.
+  /// Empty if each job has gone on from each.
   [[nodiscard]] std::string flaw_of_restarts(int status) const {
     const job::Rehearsal run = kept("restarted").run;
-    const std::set<std::uint64_t> kills = steps_in(run.kills());
-    if (status != 0) {
-      return fmt::format(
-          "the job has ended with {}{}:{}", status,
-          kills.empty() ? "" : fmt::format(" after a kill that followed step {}", *kills.rbegin()),
-          last_words("restarted"));
+    std::string last_kill;
+    std::string missed;
+    for (std::size_t number = 0; number < steps_.size(); ++number) {
+      const job::Rehearsal::Job job = run.job(number);
+      const std::string of_job = steps_.size() > 1 ? fmt::format(" of job {}", number + 1) : "";
+      const std::set<std::uint64_t> restores = steps_in(job.restores());
+      for (const std::uint64_t step : steps_in(job.kills())) {
+        last_kill = fmt::format(" after a kill that followed step {}{}", step, of_job);
+        if (missed.empty() && !restores.contains(step)) missed = std::to_string(step) + of_job;
+      }
+      if (fs::exists(job.stop())) last_kill = " after a clean stop" + of_job;
     }
-    const std::set<std::uint64_t> restores = steps_in(run.restores());
-    for (const std::uint64_t step : kills) {
-      if (!restores.contains(step))
-        return fmt::format("no fdsm_restore has gone back to step {}:{}", step, last_words("restarted"));
-    }
-    return "";
+    if (status != 0)
+      return fmt::format("the job has ended with {}{}:{}", status, last_kill, last_words("restarted"));
+    return missed.empty()
+               ? ""
+               : fmt::format("no fdsm_restore has gone back to step {}:{}", missed, last_words("restarted"));
   }
 
   [[nodiscard]] bool is_ignored(const Thing& thing) const {
@@ -158,9 +172,15 @@ class Director {
       const auto again = play_unbroken("unbroken again");
       FDSM_TRY(again);
       std::set<Thing> unsteady;
-      for (const Sighting& sighting : unbroken.differences_from(*again)) unsteady.insert(sighting.thing);
+      std::set<std::string> unsteady_patterns;
+      for (const auto& [step, thing] : unbroken.differences_from(*again)) {
+        unsteady.insert(thing);
+        if (thing.kind == Kind::line) unsteady_patterns.insert(pattern_of(thing.name));
+      }
       std::erase_if(found, [&](const Sighting& sighting) {
         const Thing& thing = sighting.thing;
+        if (thing.kind == Kind::line && !unbroken.has(sighting))
+          return unsteady_patterns.contains(pattern_of(thing.name));
         if (!unsteady.contains(thing)) return false;
         // A log with a time in each line still has a count of them.
         const auto lines = unbroken.lines_of(thing);
@@ -176,7 +196,7 @@ class Director {
     }
     for (const Sighting& sighting : std::span{found}.first(std::min(found.size(), most_told))) {
       const auto count = miscounted_.find(sighting.thing);
-      if (sighting.step == found.front().step) {
+      if (sighting.step == found.front().step && sighting.thing.job == found.front().thing.job) {
         tell("A restart is not exact: " +
              (count != miscounted_.end() ? count->second : unbroken.describe(sighting, restarted)));
       }
@@ -195,7 +215,7 @@ class Director {
   const fs::path top_;
   const Fd& signals_;
   const fs::path working_folder_ = fs::current_path();
-  std::optional<job::StepRange> steps_;
+  std::vector<std::optional<job::StepRange>> steps_;  ///< Of each job, once the first run has ended.
   std::map<Thing, std::string> miscounted_;
   int stop_signal_ = 0;
   bool has_evidence_ = false;

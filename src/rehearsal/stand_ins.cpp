@@ -4,7 +4,6 @@
 #include <sys/file.h>
 
 #include "launch/processes/process.h"
-#include "rehearsal/performance.h"
 #include "system/files.h"
 
 namespace fdsm::rehearsal {
@@ -37,7 +36,7 @@ Result<> prepare_join(launch::JoinOptions& options, bool has_launcher) {
   if (!run) return {};
   if (!has_launcher && environment_variable("FDSM_HOSTS").empty()) {
     FDSM_TRY(write_private_file(run->unattended(), ""));
-    if (!steps_in(run->kills()).empty()) {
+    if (run->kill_count() != 0) {
       options.order.continues = options.order.uses_block = true;
       options.order.fresh = false;
     }

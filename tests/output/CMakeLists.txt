@@ -15,5 +15,5 @@ fdsm_user_test(output.planted test_drawn.py CLASS Planted PROCESSORS 2 TIMEOUT 1
 fdsm_user_test_in_parts(3 output.cuts test_cuts.py CLASS Cuts PROCESSORS 2)
 fdsm_user_test_in_parts(2 output.torn_writes test_torn_writes.py CLASS TornWrites PROCESSORS 2)
 fdsm_user_test_in_parts(3 output.holders test_holders.py CLASS Drawn PROCESSORS 2)
-fdsm_user_test_in_parts(2 output.in_place test_in_place.py CLASS InPlace PROCESSORS 2)
+fdsm_user_test_in_parts(3 output.in_place test_in_place.py CLASS InPlace PROCESSORS 2)
 fdsm_user_test_in_parts(2 output.leaving test_leaving.py CLASS Leaving PROCESSORS 2)

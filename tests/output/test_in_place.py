@@ -73,6 +73,56 @@ class InPlace(ModelTest):
             """))
         self.assertEqual((self.text("second"), self.text("out.b")), ("second input", "saved and more"))
 
+    def test_two_names_of_a_rewritten_file_are_one_file_again(self):
+        self.job(python("""
+            block.keep_files("out"), block.restore()
+            append("out.day", "saved"), os.link("out.day", "out.current"), block.checkpoint(1)
+            os.system("echo later > out.current; echo > out.next; ln -f out.next out.current")
+            block.restore(), append("out.current", " and more")
+            """))
+        self.assertEqual(self.text("out.day"), "saved and more")
+
+    def test_a_file_that_a_kill_has_left_empty_is_read_from_its_start(self):
+        (self.folder / "out").touch()
+        self.job(python("""
+            block.keep_files("out"); file = open("out", "r+b", 0)
+            if block.restore() == 0:
+                file.write(b"saved"), block.checkpoint(1), file.truncate(0), die_once()
+            assert file.read() == b"saved"
+            """))
+
+    def test_the_open_files_of_all_ranks_follow_a_late_call(self):
+        (self.folder / "out").mkdir()
+        self.job(python("""
+            log = os.open(f"out/{block.rank}", os.O_WRONLY | os.O_CREAT); os.lseek(log, 0, os.SEEK_END)
+            step = block.restore(); block.keep_files("out/")
+            count_to_six(step, lambda step: (os.write(log, step.encode()), block.barrier()))
+            """), ranks=2)
+        self.assertEqual((self.text("out/0"), self.text("out/1")), ("123456", "123456"))
+
+    def test_a_helper_that_keeps_the_files_too_takes_none_back(self):
+        self.job(python(HISTORY + """
+    import subprocess
+    block.keep_files("out"), block.restore()
+    with create() as file:
+        file["step"][0] = 1; block.checkpoint(1); file["step"][1] = 2
+    subprocess.run([sys.executable, "-c", "import fdsm; fdsm.attach().keep_files('out')"], check=True)
+    """))
+        self.assertEqual(self.records(), "[1, 2]")
+
+    def test_a_copy_with_the_mark_of_an_earlier_version_is_no_change_to_an_open_file(self):
+        self.job(python("""
+            import h5py
+            block.keep_files("out")
+            if not os.path.exists("out"):
+                h5py.File("out", "w").close()
+                with open("out", "r+b") as plain:
+                    plain.seek(20), plain.write(b"\\1")
+                block.restore(), block.checkpoint(1), die_once()
+            with h5py.File("out", "a"):
+                block.restore()
+            """))
+
     def records(self):
         code = "import netCDF4; print(netCDF4.Dataset('out.nc')['step'][:].tolist())"
         return run(sys.executable, "-c", code, cwd=self.folder).strip()
@@ -135,6 +185,11 @@ class InPlace(ModelTest):
               const int leads = fdsm_rank(dsm) == 0;
               CHECK(!fdsm_keep_file(dsm, "shared") && (!leads || !fdsm_keep_files(dsm, "own")));
               MPI_File shared = open_log("shared"), own = open_log("own"), late = open_log("late");
+              MPI_File slabs;
+              CHECK(!fdsm_keep_files(dsm, "slabs"));
+              CHECK(!MPI_File_open(MPI_COMM_WORLD, "slabs", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL,
+                                   &slabs));
+              CHECK(!MPI_File_seek(slabs, 2 * !leads, MPI_SEEK_SET));
               CHECK(fdsm_keep_file(dsm, "late") == FDSM_INVALID && !fdsm_restore(dsm, &step));
               while (step < 6) {
                 const char letter = '0' + ++step;
@@ -143,10 +198,13 @@ class InPlace(ModelTest):
                 if (step == 3 && leads) die_once();
                 CHECK(step % 2 || !fdsm_checkpoint(dsm, step));
               }
-              CHECK(!MPI_File_close(&shared) && !MPI_File_close(&own) && !MPI_File_close(&late));
+              CHECK(!MPI_File_write(slabs, leads ? "aa" : "bb", 2, MPI_CHAR, MPI_STATUS_IGNORE));
+              CHECK(!MPI_File_close(&slabs) && !MPI_File_close(&shared));
+              CHECK(!MPI_File_close(&own) && !MPI_File_close(&late));
               return fdsm_detach(dsm) || MPI_Finalize();
             }""", *flags_of("ompi-c")))
         self.assertEqual((self.text("shared"), self.text("own")), ("112233445566", "123456"))
+        self.assertEqual(self.text("slabs"), "aabb")
         self.assertTrue((self.folder / "died").exists())
 
 

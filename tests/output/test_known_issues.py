@@ -29,15 +29,19 @@ class KnownIssues(ModelTest):
             self.assertEqual(self.text("log2"), "2")
 
     def test_an_hdf5_file_bears_the_kill_of_a_program_that_has_not_loaded_the_library(self):
-        output = self.job(python("""
+        model = python("""
             import h5py, subprocess
+            sys.argv[1:] and block.keep_files("out")
             if block.restore() == 0:
                 h5py.File("out", "w")["saved"] = [7] * 99999; block.checkpoint(1)
                 tool = "import h5py, os; file = h5py.File('out', 'a'); del file['saved'];"
                 tool += "file['in its place'] = [8] * 99999; os.kill(os.getpid(), 9)"
                 subprocess.run([sys.executable, "-c", tool]), die_once()
             print("it has", h5py.File("out", "a")["saved"][50000])
-            """))
+            """)
+        self.assertIn("it has 7", self.job((*model, "under a prefix"), folder="kept"))
+        self.remove("died")
+        output = self.job(model)
         with known_issue("hdf5-killed-in-a-write"):
             self.assertIn("it has 7", output)
 

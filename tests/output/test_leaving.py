@@ -82,6 +82,26 @@ class Leaving(ModelTest):
                 self.add("edit"), self.job(model, "--continue")
                 self.assertEqual(self.text(), events.replace("5", "edit5"))
 
+    def test_what_a_finished_run_has_kept_late_is_left_alone_by_a_run_that_does_not_keep_it(self):
+        model = python("""
+            month = block.restore() + 1
+            block.keep_files(f"month{month}"), append(f"month{month}", "series"), block.checkpoint(month)
+            """)
+        self.job(model), self.add(" and plot", "month1"), self.job(model, "--resume")
+        self.assertEqual(self.text("month1"), "series and plot")
+
+    def test_a_copy_of_a_run_leaves_the_late_files_of_the_original_alone(self):
+        model = python("""
+            step = block.restore(); block.keep_file("../log")
+            count_to_six(step, lambda step: append("../log", step))
+            """)
+        (self.folder / "a/run").mkdir(parents=True)
+        self.job(("env", "-C", "a/run", *model), "--max-restarts", 0, folder="a/c", status=137)
+        run("cp", "-a", "a", "b", cwd=self.folder)
+        for tree in "aab":
+            self.job(("env", "-C", f"{tree}/run", *model), "--resume", folder=f"{tree}/c")
+        self.assertEqual((self.text("a/log"), self.text("b/log")), ("123456", "123456"))
+
     def test_a_late_call_after_a_stop_outlasts_a_restore_past_checkpoints_in_memory(self):
         for keep in self.each_way():
             model = python(f"""

@@ -8,7 +8,7 @@ from models import python
 from user import attempt
 
 WAYS = {
-    "closed": "append(f'closed-{step}', 'text')",
+    "closed.fdsm": "append(f'closed.fdsm-{step}', 'text')",
     "renamed": "a, b = tempfile.mkstemp(dir='.'); os.write(a, b'text'), os.rename(b, f'renamed-{step}')",
     "command": "os.system(f'printf text > command-{step}')",
 }
@@ -47,7 +47,7 @@ class PowerCuts(test_drawn.Plays):
             held, closed, removed, mapped = (os.open(name, os.O_RDWR | os.O_CREAT) for name in "abcd")
             os.ftruncate(mapped, 4), os.link("c", "e")
             libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
-            cells = libc.mmap(None, 4, 3, 1, mapped, None); os.close(mapped)
+            cells = libc.mmap(None, 4, 2, 1, mapped, None); os.close(mapped)
             block.checkpoint(1), block.checkpoint(2)
             os.write(removed, b"text"), os.close(removed), os.unlink("c"), block.checkpoint(3)
             os.write(held, b"text"), os.write(closed, b"text"), os.close(closed)

@@ -98,8 +98,27 @@ class Unkept(ModelTest):
               return fdsm_detach(dsm);
             }"""))
 
-    def test_a_stream_of_a_static_cxx_library(self):
-        self.job(self.build("model.cpp", ONE_STREAM, "-static-libstdc++"))
+    def test_a_stream_of_a_static_cxx_library_and_none_that_has_been_closed(self):
+        source = HEAD + """
+            std::fstream global;
+            int main() {
+              fdsm::Block block;
+              std::ofstream log{"log", std::ios::app};
+              if (block.restore() != 0) return 0;
+              auto gone = std::make_unique<std::ofstream>("gone");
+              global.open("global", std::ios::out), *gone << "gone", block.checkpoint(1), gone.reset();
+              FILE* plain = fopen("plain", "w");
+              log << "log", global << "global", fputs("plain", plain), block.checkpoint(2), die_once();
+            }"""
+        names = "log", "gone", "global", "plain"
+        for level in "-O0", "-O2":
+            self.remove("died", *names)
+            self.job(self.build("model.cpp", source, level, "-static-libstdc++"), "--fresh")
+            self.assertEqual(tuple(map(self.text, names)), names)
+
+    def test_nor_should_it_lose_lines_once_it_has_been_moved(self):
+        source = ONE_STREAM.replace("log{", "first{").replace("  if (", "  auto log = std::move(first); if (")
+        self.job(self.build("model.cpp", source, "-static-libstdc++"))
         with known_issue("unseen-stream-loses-lines"):
             self.assertEqual(self.text(), "saved")
 

@@ -311,7 +311,7 @@ class Alone(ScriptTest):
                 return returned
             block.protect("u", u := numpy.ones(9))
             assert returns_within(15, 1)
-            block.checkpoint(1); block.protect("large", bytearray(1 << 20))
+            block.checkpoint(1); block.protect("large", large := bytearray(1 << 20))
             assert returns_within(15, 2)
             block.checkpoint(2); u += 1
             reader = "import fdsm; fdsm.attach('c/node-2/socket').read(14 << 20, 2 << 20)"

@@ -1,4 +1,4 @@
-fdsm_user_test_in_parts(2 rehearsal.mistakes test_mistakes.py CLASS Mistakes PROCESSORS 2)
+fdsm_user_test_in_parts(4 rehearsal.mistakes test_mistakes.py CLASS Mistakes PROCESSORS 2)
 fdsm_user_test(rehearsal.harmless test_command.py CLASS Harmless PROCESSORS 2)
 fdsm_user_test(rehearsal.verdicts test_command.py CLASS Verdicts PROCESSORS 2)
 fdsm_user_test(rehearsal.drawn test_drawn.py PROCESSORS 2)

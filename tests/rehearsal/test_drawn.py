@@ -32,12 +32,13 @@ def history(protected, work, restarts):
 
 
 def report(protected, work, restarts):
+    with_stop = *restarts, restarts.stop
     for step in sorted({*restarts, restarts.stop, STEPS}):
         lines = [
             f"A restart is not exact: variable '{name}' of rank {rank} differs at step {step}"
             for rank, names in enumerate(protected)
             for name in names
-            if history(names, work, restarts)[step][name] != history(names, work, ())[step][name]
+            if history(names, work, with_stop)[step][name] != history(names, work, ())[step][name]
         ]
         if lines:
             return sorted(lines)[:5]

@@ -34,6 +34,52 @@ class Mistakes(RehearsalTest):
             """
         self.check("file 'log.1' exists at the end only in the unbroken run$", code)
 
+    def test_a_netcdf_index_that_is_taken_from_the_files_length(self):
+        code = """
+            import netCDF4
+            first = block.restore()
+            file = netCDF4.Dataset("out.nc", "a" if first else "w", format="NETCDF3_CLASSIC")
+            first or (file.createDimension("time"), file.createVariable("step", "i4", "time"))
+            for step in steps(first):
+                file["step"][step - 1 if is_mended else len(file["step"])] = step
+            file.close()
+            """
+        self.check("file 'out.nc' differs", code)
+
+    def test_a_forgotten_variable_that_spoils_only_a_printed_line(self):
+        code = """
+            first = block.restore()
+            os.write(1, f"rank {block.rank} starts from step {first}\\n".encode())
+            for step in steps(first):
+                step == 2 and not is_mended and first and os.write(1, b"step 2: a change of  -2.5\\n")
+                os.write(1, f"step {step}: a change of 1.0\\n".encode())
+            """
+        job = *RUN[:3], 2, *RUN[4:], *MODEL
+        self.check('only the restarted run prints the line "step 2: a change of  -2.5"$', code, job)
+
+    def test_a_banner_from_before_its_file_is_kept_comes_again_after_a_clean_stop(self):
+        code = """
+            is_mended or append("log", "banner\\n")
+            block.keep_file("log")
+            is_mended and append("log", "banner\\n")
+            for step in steps(block.restore()):
+                append("log", f"{step}\\n")
+            """
+        self.check("file 'log' differs in line 5: \"4\" when unbroken, \"banner\" when restarted$", code)
+
+    def test_a_scripts_second_job_forgets_a_variable(self):
+        code = """
+            total, rate = numpy.zeros(1), numpy.zeros(1)
+            block.protect("total", total), (is_mended or "first" in sys.argv) and block.protect("rate", rate)
+            for step in steps(block.restore()):
+                rate += 1; total += rate
+            """
+        self.write_model(code)
+        script = "sh", "-ec", '"$@" first; "$@" second', "sh", *RUN, *MODEL
+        steps = "--steps", "1-2"
+        self.rehearse(1, "variable 'total' of rank 0 differs at step 2 of job 2", *script, options=steps)
+        self.rehearse(0, "4 restarts, from steps 1 to 2, have", *script, options=steps, IS_MENDED="1")
+
     def test_a_piped_log_is_not_kept(self):
         code = """
             block.keep_file("log")

@@ -18,20 +18,20 @@
 namespace fdsm::cxx_files {
 namespace {
 
-/// How a basic_filebuf of any letter begins. libstdc++'s ABI fixes this.
-struct Head {
-  const std::uintptr_t* methods;
-  std::array<const char*, 3> input;
-  const char* output_begin;
-  const char* output_next;
-  const char* output_end;
-  const void* locale;
-  pthread_mutex_t unused;
-  FILE* file;  ///< The start of its __basic_file, which uses only the descriptor.
+/// Of a basic_filebuf of any letter, in words. Each library's ABI fixes these.
+struct Layout {
+  std::string_view type;  ///< How its mangled name begins.
+  std::size_t output_begin;
+  std::size_t file;
 };
+constexpr Layout gnu{"St13basic_filebuf", 4, 13};  // The file is the start of its __basic_file.
+constexpr Layout llvm{"NSt3__113basic_filebuf", 5, 15};
+using Head = std::array<std::uintptr_t, llvm.file + 1>;
 
 struct Writer {
   std::uintptr_t buffer;
+  const Layout* layout = &gnu;
+  bool has_gates = true;  ///< Otherwise it is forgotten once it has closed its file or handed it on.
   bool holds_parents_output = false;
 };
 
@@ -39,24 +39,62 @@ struct Writer {
 struct Writers {
   std::recursive_mutex mutex;
   std::map<FILE*, Writer> of_file;
+  std::map<FILE*, Registers> openers;  ///< Since the last flush.
 };
 Writers& writers() {
   static auto& all = *new Writers;
   return all;
 }
 
-/// Nothing if it has moved by a call that passed no gate. Its old place may be unmapped by now.
-std::optional<Head> head_of(FILE* file, const Writer& writer) {
-  Head head{};
-  const iovec to{&head, sizeof head};
-  const iovec from{at<void>(writer.buffer), sizeof head};
-  if (::process_vm_readv(::gettid(), &to, 1, &from, 1, 0) < 0 && errno != EFAULT)
-    head = *at<Head>(writer.buffer);
-  return head.file == file ? std::optional{head} : std::nullopt;
+/// Zeros where nothing is mapped. If the system forbids that look, it is a plain one only if `is_trusted`.
+template <class Value>
+Value peek(std::uintptr_t address, bool is_trusted = false) {
+  Value value{};
+  const iovec to{&value, sizeof value};
+  const iovec from{at<void>(address), sizeof value};
+  if (::process_vm_readv(::gettid(), &to, 1, &from, 1, 0) < 0 && errno != EFAULT && is_trusted)
+    value = *at<Value>(address);
+  return value;
 }
 
-bool may_have_output(const std::optional<Head>& head) {
-  return !head || head->output_next != head->output_begin;
+/// Nothing if it has moved by a call that passed no gate. Its old place may be unmapped by now.
+std::optional<Head> head_of(FILE* file, const Writer& writer) {
+  const auto head = peek<Head>(writer.buffer, writer.has_gates);
+  if (head[writer.layout->file] != word(file)) return std::nullopt;
+  if (writer.has_gates) return head;
+  const auto type = peek<std::uintptr_t>(head.front() - sizeof(void*));
+  const auto name = peek<std::array<char, 32>>(peek<std::uintptr_t>(type + sizeof(void*)));
+  const bool is_buffer = std::string_view{name.data(), name.size()}.starts_with(writer.layout->type);
+  return is_buffer ? std::optional{head} : std::nullopt;
+}
+
+bool may_have_output(const std::optional<Head>& head, const Writer& writer) {
+  const std::size_t begin = writer.layout->output_begin;
+  return head ? (*head)[begin] != (*head)[begin + 1] : writer.has_gates;
+}
+
+/// The address is that of a __basic_file, or of libc++'s buffer, or of a stream that has one after a word or
+/// two.
+std::optional<Writer> buffer_among(FILE* file, const Registers& registers) {
+  constexpr auto places = std::to_array<std::pair<const Layout*, std::uintptr_t>>(
+      {{&gnu, -gnu.file}, {&llvm, 0}, {&llvm, 1}, {&llvm, 2}});
+  for (const std::uintptr_t address : registers) {
+    for (const auto& [layout, words] : places) {
+      if (const Writer writer{address + words * sizeof(void*), layout, false}; head_of(file, writer))
+        return writer;
+    }
+  }
+  return std::nullopt;
+}
+
+void find_ungated() {
+  auto& of_file = writers().of_file;
+  std::erase_if(of_file,
+                [](const auto& one) { return !one.second.has_gates && !head_of(one.first, one.second); });
+  for (const auto& [file, registers] : std::exchange(writers().openers, {})) {
+    if (const auto writer = of_file.contains(file) ? std::nullopt : buffer_among(file, registers))
+      of_file.emplace(file, *writer);
+  }
 }
 
 [[maybe_unused]] const int sees_forks =
@@ -64,13 +102,14 @@ bool may_have_output(const std::optional<Head>& head) {
 [[maybe_unused]] const Writers& made_before_any_fork = writers();
 [[maybe_unused]] const bool knows_inherited = run_in_children([] {
   new (&writers().mutex) std::recursive_mutex;
+  writers().openers.clear();
   for (auto& [file, writer] : writers().of_file)
-    writer.holds_parents_output = may_have_output(head_of(file, writer));
+    writer.holds_parents_output = may_have_output(head_of(file, writer), writer);
 });
 
 Result<> flush(FILE* file, Writer& writer) {
   const auto head = head_of(file, writer);
-  if (!may_have_output(head)) return writer.holds_parents_output = false, Result<>{};
+  if (!may_have_output(head, writer)) return writer.holds_parents_output = false, Result<>{};
   const std::string name = "the C++ stream of " + path_behind(::fileno(file)).string();
   if (!head) return flushing::leave_to_program(name, "do not move it while it is open");
   if (writer.holds_parents_output || other_threads_may_run(0)) {
@@ -78,7 +117,7 @@ Result<> flush(FILE* file, Writer& writer) {
     if (!may || !*may) return may.map([](bool) {});
   }
   errno = 0;
-  auto* const sync = at<int(std::uintptr_t)>(head->methods[flushing::place_of_sync]);
+  auto* const sync = at<int(std::uintptr_t)>(at<std::uintptr_t>(head->front())[flushing::place_of_sync]);
   try {
     return sync(writer.buffer) == 0 ? Result<>{} : flushing::outcome_for(name, errno);
   } catch (const std::exception& error) {
@@ -94,7 +133,7 @@ long open(std::uintptr_t function, long file, long path, long mode, long permiss
   const long opened = at<long(long, long, long, long)>(function)(file, path, mode, permissions);
   if (opened == 0 || (mode & (std::ios::out | std::ios::app)) == 0) return opened;
   const std::lock_guard lock{writers().mutex};
-  writers().of_file[file_at(file)] = {static_cast<std::uintptr_t>(file) - offsetof(Head, file)};
+  writers().of_file[file_at(file)] = {static_cast<std::uintptr_t>(file) - gnu.file * sizeof(void*)};
   return opened;
 }
 
@@ -110,14 +149,27 @@ long move(std::uintptr_t function, long buffer, long other) {
   const std::lock_guard lock{writers().mutex};
   const long result = at<long(long, long)>(function)(buffer, other);
   for (const auto one : {static_cast<std::uintptr_t>(buffer), static_cast<std::uintptr_t>(other)}) {
-    if (const auto found = writers().of_file.find(at<Head>(one)->file); found != writers().of_file.end())
+    if (const auto found = writers().of_file.find(at<FILE*>(one)[gnu.file]); found != writers().of_file.end())
       found->second.buffer = one;
   }
   return result;
 }
 
+[[gnu::no_sanitize_address]] Registers callers_registers(const void* frame) {
+  Registers registers;
+  const auto* const saved = static_cast<const volatile std::uintptr_t*>(frame) - 1 - registers.size();
+  for (std::size_t index = 0; index < registers.size(); ++index) registers[index] = saved[index];
+  return registers;
+}
+
+void note_opener(FILE* file, const Registers& registers) {
+  const std::lock_guard lock{writers().mutex};
+  writers().openers[file] = registers;
+}
+
 Result<> flush_all() {
   const std::lock_guard lock{writers().mutex};
+  find_ungated();
   Result<> result;
   // A sync() of the program's own may close and open files.
   auto& of_file = writers().of_file;

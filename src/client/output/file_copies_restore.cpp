@@ -19,9 +19,10 @@ class FileCopies::Restore {
 
   Result<bool> run() {
     if (wish_.only_cached) leave_out_uncached();
+    find_twins();
     FDSM_TRY(compare());
     FDSM_TRY(check_others());
-    FDSM_TRY(note_cached());
+    if (!changed_.empty()) FDSM_TRY(note_cached());
     open_modes();
     // They would take a file back to another time.
     for (const fs::path& path : found_.hidden) {
@@ -32,8 +33,9 @@ class FileCopies::Restore {
     }
     aside_.close();
     for (const auto& [name, entry] : list_) {
-      if (!stays_.contains(name)) FDSM_TRY(bring_back(name, entry));
+      if (!stays_.contains(name) && !twins_.contains(name)) FDSM_TRY(bring_back(name, entry));
     }
+    for (const std::string& name : twins_ | std::views::keys) FDSM_TRY(bring_back(name, list_.at(name)));
     for (const auto& [name, entry] : list_ | std::views::reverse) {
       if (!S_ISLNK(entry.mode) && (!stays_.contains(name) || found_.files[name].mode != entry.mode))
         ::chmod(path_of(name).c_str(), static_cast<mode_t>(entry.mode) & ALLPERMS);
@@ -48,7 +50,7 @@ class FileCopies::Restore {
   /// Not if that would change it under a name that it has gained since, as an input or a backup may have.
   [[nodiscard]] bool may_be_written(const std::string& name, const Entry& now) const {
     const auto then = list_.find(name);
-    return then != list_.end() && S_ISREG(then->second.mode) && S_ISREG(now.mode) &&
+    return then != list_.end() && S_ISREG(then->second.mode) && S_ISREG(now.mode) && !twins_.contains(name) &&
            (now.links == 1 || (now.inode == then->second.inode && now.links <= then->second.links));
   }
 
@@ -63,6 +65,31 @@ class FileCopies::Restore {
     });
   }
 
+  /// Of the names that one file had, one gets its text, and the others are linked to that unless they still
+  /// are.
+  void find_twins() {
+    std::map<std::pair<std::uint64_t, std::uint64_t>, std::vector<std::string>> files;
+    for (const auto& [name, entry] : list_) {
+      if (S_ISREG(entry.mode) && entry.links > 1) files[{entry.inode, entry.digest}].push_back(name);
+    }
+    for (const auto& [file, names] : files) {
+      const auto now = [&](const std::string& name) {
+        return found_.files.contains(name) ? found_.files.at(name) : Entry{};
+      };
+      const std::string main = std::ranges::max(names, {}, [&](const std::string& name) {
+        return std::pair{may_be_written(name, now(name)), now(name).inode == file.first};
+      });
+      for (const std::string& name : names) {
+        const bool is_linked = now(name).inode == now(main).inode && now(main).inode != 0;
+        // If the file has gained a name, it goes aside under all of these.
+        const bool is_swapped = !may_be_written(main, now(main)) &&
+                                (now(main).length != list_.at(main).length ||
+                                 !has_text(path_of(main), false, list_.at(main)).value_or(false));
+        if (name != main && (!is_linked || is_swapped)) twins_[name] = main;
+      }
+    }
+  }
+
   Result<> compare() {
     for (const auto& [name, entry] : list_) {
       const auto there = found_.files.find(name);
@@ -70,6 +97,7 @@ class FileCopies::Restore {
       Result<bool> fits =
           (now.mode & S_IFMT) == (entry.mode & S_IFMT) &&
           (now.length == entry.length || (now.length > entry.length && may_be_written(name, now)));
+      if (twins_.contains(name)) fits = false;
       if (*fits && !S_ISDIR(entry.mode)) fits = has_text(path_of(name), S_ISLNK(entry.mode), entry);
       FDSM_TRY(fits);
       if (*fits) stays_.insert(name);
@@ -107,8 +135,9 @@ class FileCopies::Restore {
     std::string names;
     for (const std::string& name : changed_) {
       const auto then = list_.find(name);
-      if (cached_files::has_format(path_of(name)) ||
-          (then != list_.end() && cached_files::has_format(copy_of(then->second))))
+      const fs::path copy = then != list_.end() ? copy_of(then->second) : "";
+      if ((cached_files::has_format(path_of(name)) || cached_files::has_format(copy)) &&
+          !cached_files::lacks_only_mark(path_of(name), copy))
         names.append(name).push_back('\0');
     }
     const fs::path note = copies_.store_ / "changed";
@@ -136,7 +165,7 @@ class FileCopies::Restore {
     const auto file = AppendedFile::open(path, O_RDWR);
     FDSM_TRY(file);
     const auto room = aside_.room_for(name);
-    const Result<> saved = room.and_then(
+    Result<> saved = room.and_then(
         [&](const fs::path& to) { return is_cut ? file->copy_tail(length, to) : copy_file_text(path, to); });
     if (!saved) {
       if (saved.error().code != ENOSPC && saved.error().code != EDQUOT) return saved;
@@ -148,21 +177,11 @@ class FileCopies::Restore {
     return is_cut ? file->replace_tail(length, "") : Result<>{};
   }
 
-  /// Another name of the file that is already back.
-  [[nodiscard]] std::optional<fs::path> twin_of(const std::string& name, const Entry& entry) const {
-    if (entry.links < 2) return std::nullopt;
-    for (const auto& [other, its] : list_) {
-      if (its.inode == entry.inode && its.digest == entry.digest && (other < name || stays_.contains(other)))
-        return path_of(other);
-    }
-    return std::nullopt;
-  }
-
   Result<> bring_back(const std::string& name, const Entry& entry) const {
     const fs::path path = path_of(name);
     const std::string what = "cannot put back " + path.string();
     if (S_ISDIR(entry.mode)) return ::mkdir(path.c_str(), S_IRWXU) == 0 ? Result<>{} : fail_errno(what);
-    if (const auto twin = twin_of(name, entry); twin && ::link(twin->c_str(), path.c_str()) == 0) return {};
+    if (twins_.contains(name) && ::link(path_of(twins_.at(name)).c_str(), path.c_str()) == 0) return {};
     auto text = FileReader::open(copy_of(entry));
     FDSM_TRY(text);
     if (!S_ISLNK(entry.mode)) return text->copy_until(entry.length, path);
@@ -178,6 +197,7 @@ class FileCopies::Restore {
   const AsidePlace aside_{copies_.kept_, wish_.repeats};
   std::set<std::string> stays_;  ///< Those that begin with the list's text.
   std::set<std::string> changed_;
+  std::map<std::string, std::string> twins_;  ///< Each is to be linked to the second.
 };
 
 Result<bool> FileCopies::put_back(ListId id, const Wish& wish) const {

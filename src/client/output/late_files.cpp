@@ -12,7 +12,7 @@ namespace fdsm {
 
 namespace fs = std::filesystem;
 
-// The stored form has three texts for each, and a zero after each text: a plus if it is in use, the label and
+// The stored form has three texts for each, and a zero after each text: the run, the label and
 // the name.
 bool LateFiles::find(Attachment& self) {
   if (!self.place->in_job || !path_.empty()) return !entries_.empty();
@@ -25,36 +25,35 @@ bool LateFiles::find(Attachment& self) {
   std::vector<std::string> texts;
   const std::string all = read_own_file(path_).value_or("");
   for (const auto text : std::views::split(all, '\0')) texts.emplace_back(text.begin(), text.end());
-  for (std::size_t at = 0; at + 3 < texts.size(); at += 3)
-    entries_.push_back({texts[at] == "+", texts[at + 1], texts[at + 2]});
+  run_ = job->run;
+  for (std::size_t at = 0; at + 3 < texts.size(); at += 3) {
+    const auto run = static_cast<std::uint32_t>(std::strtoul(texts[at].c_str(), nullptr, 10));
+    // What a finished run has left is not touched unless the program keeps it again.
+    if (run == 0 || run == run_ || (run + 1 == run_ && job->previous_state != job::State::finished))
+      entries_.push_back({run, texts[at + 1], texts[at + 2]});
+  }
   return !entries_.empty();
 }
 
 Result<> LateFiles::write() const {
   std::string all;
-  for (const auto& [is_in_use, label, name] : entries_)
-    all.append(is_in_use ? "+" : "")
-        .append(1, '\0')
-        .append(label)
-        .append(1, '\0')
-        .append(name)
-        .append(1, '\0');
+  for (const auto& [run, label, name] : entries_) {
+    for (const std::string& text : {std::to_string(run), label, name}) all.append(text).push_back('\0');
+  }
   return write_private_file(path_, all);
 }
 
 arrays::Checked<void> LateFiles::add(const Kept& file) {
   // A working folder need not be writable.
   if (path_.empty() || ::access(path_.parent_path().c_str(), W_OK) != 0) return {};
-  std::string label = file.label();
-  if (const std::string folder = path_.parent_path() / ""; label.starts_with(folder))
-    label.erase(0, folder.size());
+  const std::string label = fs::path{file.label()}.lexically_relative(path_.parent_path());
   std::erase_if(entries_, [&](const Entry& entry) { return entry.label == label; });
-  entries_.push_back({true, label, file.name()});
+  entries_.push_back({run_, label, file.name()});
   return or_refusal(write());
 }
 
 std::unique_ptr<Kept> LateFiles::idle(const Entry& entry, Files kept) const {
-  std::string path = path_.parent_path() / entry.label;
+  std::string path = (path_.parent_path() / entry.label).lexically_normal();
   const bool is_prefix = path.ends_with('*') && entry.name.ends_with('*') &&
                          read_note(anchor_of_prefix(path.substr(0, path.size() - 1))).has_value();
   if (is_prefix) path.pop_back();
@@ -68,17 +67,17 @@ std::unique_ptr<Kept> LateFiles::idle(const Entry& entry, Files kept) const {
 void LateFiles::put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job, Files kept) {
   bool has_changed = false;
   for (Entry& entry : entries_) {
-    const auto file = entry.is_in_use ? idle(entry, kept) : nullptr;
+    const auto file = entry.run != 0 ? idle(entry, kept) : nullptr;
     if (file == nullptr || !file->check_unopened()) continue;
-    entry.is_in_use = !file->is_left(self, job) &&
-                      !(flushing::flush_streams() && file->put_back(self, reserve, job, Kept::Moment::idle));
-    has_changed |= !entry.is_in_use;
+    if (file->is_left(self, job) ||
+        (flushing::flush_streams() && file->put_back(self, reserve, job, Kept::Moment::idle)))
+      has_changed = true, entry.run = 0;
   }
   if (has_changed) std::ignore = write();
 }
 
 void LateFiles::take_if_last(Attachment& self, RankStore& store, std::uint64_t step, Files kept) {
-  const auto is_idle = [](const Entry& entry) { return !entry.is_in_use; };
+  const auto is_idle = [](const Entry& entry) { return entry.run == 0; };
   if (std::ranges::none_of(entries_, is_idle)) return;
   const auto job = Kept::read_job(self);
   if (!job || job->stop == job::Stop::none) return;

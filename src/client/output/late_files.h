@@ -23,9 +23,9 @@ class LateFiles {
 
  private:
   struct Entry {
-    bool is_in_use = false;  ///< It has been kept since it was last put back.
-    std::string label;       ///< As Kept::label(), from the list's folder if it lies in that.
-    std::string name;        ///< As the program gave it.
+    std::uint32_t run = 0;  ///< That has kept it since it was last put back, or zero.
+    std::string label;      ///< As Kept::label(), from the list's folder, so a copy of the tree has its own.
+    std::string name;       ///< As the program gave it.
   };
 
   [[nodiscard]] Result<> write() const;
@@ -34,6 +34,7 @@ class LateFiles {
 
   std::filesystem::path path_;
   std::uint64_t work_ = 0;
+  std::uint32_t run_ = 0;
   std::vector<Entry> entries_;
 };
 

@@ -69,32 +69,40 @@ struct OpenFile {
   std::uintptr_t handle = 0;
   std::filesystem::path path;
   int mode = 0;
-  bool was_at_own_end = false;
-  bool was_at_shared_end = false;
+  /// Before the restore. None unless that place is to follow the end.
+  std::optional<std::int64_t> own_end;
+  std::optional<std::int64_t> shared_end;
 
-  /// How far that place is from the end, which is negative beyond it. None unless the file is kept.
-  [[nodiscard]] std::optional<std::int64_t> distance_of(const Place& place) const {
-    std::uintptr_t at = 0;
-    std::int64_t byte = 0;
-    std::int64_t length = 0;
-    const bool is_known = KeptPath::keeper_of(path.native()) != nullptr &&
-                          succeeds(place.ask, {handle, word(&at)}) &&
-                          succeeds("PMPI_File_get_byte_offset", {handle, at, word(&byte)}) &&
-                          succeeds("PMPI_File_get_size", {handle, word(&length)});
-    return is_known ? std::optional{length - byte} : std::nullopt;
+  [[nodiscard]] std::int64_t length() const {
+    std::int64_t bytes = 0;
+    std::ignore = succeeds("PMPI_File_get_size", {handle, word(&bytes)});
+    return bytes;
   }
 
-  [[nodiscard]] bool must_move(const Place& place, bool was_at_end) const {
-    const std::int64_t distance = distance_of(place).value_or(0);
-    return distance < 0 || (distance > 0 && was_at_end);
+  /// The file's length, if that place is there.
+  [[nodiscard]] std::optional<std::int64_t> end_at(const Place& place) const {
+    std::uintptr_t at = 0;
+    std::int64_t byte = 0;
+    if (!succeeds(place.ask, {handle, word(&at)}) ||
+        !succeeds("PMPI_File_get_byte_offset", {handle, at, word(&byte)}))
+      return std::nullopt;
+    return byte == length() ? std::optional{byte} : std::nullopt;
+  }
+
+  /// A set-up that does not append may have put each rank's own place at its part of the file.
+  void note_places(bool has_stepped) {
+    const KeptPath* const kept = KeptPath::keeper_of(path.native());
+    const bool may_add = kept != nullptr && ((mode & appends) != 0 || !kept->is_prefix() || has_stepped);
+    own_end = may_add ? end_at(own_place) : std::nullopt;
+    shared_end = kept != nullptr ? end_at(shared_place) : std::nullopt;
   }
 
   [[nodiscard]] Result<> follow_end(std::size_t processes) const {
     const auto seek = [&](const Place& place) { return succeeds(place.seek, {handle, 0, from_the_end}); };
     const Sharers sharers{handle, processes};
-    bool has_followed = !must_move(own_place, was_at_own_end) || seek(own_place);
+    bool has_followed = !own_end || *own_end == length() || seek(own_place);
     // No sharer writes before all have looked at the end.
-    if (sharers.any_says(must_move(shared_place, was_at_shared_end)))
+    if (sharers.any_says(shared_end && *shared_end != length()))
       has_followed &= sharers.are_all_here() && seek(shared_place);
     if (!sharers.any_says(!has_followed)) return {};
     return fail("MPI cannot be brought to the end of " + path.string() + "; open it after fdsm_restore");
@@ -105,6 +113,7 @@ struct OpenFile {
 struct Files {
   std::mutex mutex;
   std::vector<OpenFile> open;
+  bool has_restored = false;
 };
 Files& files() {
   static Files& all = *new Files;
@@ -168,14 +177,12 @@ Result<> check_none_appends(const KeptPath& kept) {
 
 void note_places() {
   const std::lock_guard lock{files().mutex};
-  for (OpenFile& file : living(files())) {
-    file.was_at_own_end = file.distance_of(own_place).value_or(1) <= 0;
-    file.was_at_shared_end = file.distance_of(shared_place).value_or(1) <= 0;
-  }
+  for (OpenFile& file : living(files())) file.note_places(files().has_restored);
 }
 
 Result<> follow_ends(std::size_t processes) {
   const std::lock_guard lock{files().mutex};
+  files().has_restored = true;
   Result<> result;
   for (const OpenFile& file : living(files())) {
     if (Result<> followed = file.follow_end(processes); result) result = std::move(followed);
