@@ -102,6 +102,25 @@ class Leaving(ModelTest):
             self.job(("env", "-C", f"{tree}/run", *model), "--resume", folder=f"{tree}/c")
         self.assertEqual((self.text("a/log"), self.text("b/log")), ("123456", "123456"))
 
+    def test_late_files_go_back_with_a_job_that_falls_back_on_its_archive(self):
+        model = python(f"""
+            for step in range(block.restore() + 1, 8):
+                if step in (1, 5, 7):
+                    block.keep_files("log"), append("log", str(step))
+                sys.argv[1] == f"fail at {{step}}" and sys.exit(9)
+                sys.argv[1] == f"stop at {{step}}" and {STOP}
+                block.checkpoint(step)
+            """)
+        archived = "--continue", "--archive", "a"
+        self.job((*model, "stop at 1"), *archived, status=75)
+        for _ in range(2):
+            self.job((*model, "fail at 6"), "--continue", status=9)
+        shutil.rmtree(self.folder / "c")
+        self.job((*model, "stop at 3"), *archived, status=75)
+        self.assertEqual(self.text(), "1")
+        self.job((*model, ""), *archived)
+        self.assertEqual(self.text(), "157")
+
     def test_a_late_call_after_a_stop_outlasts_a_restore_past_checkpoints_in_memory(self):
         for keep in self.each_way():
             model = python(f"""

@@ -8,6 +8,8 @@ from models import python
 from user import attempt
 
 WAYS = {
+    "unique": "os.write(ctypes.CDLL(None).mkstemp(ctypes.create_string_buffer(b'uniqueXXXXXX')), b'text')",
+    "ignored": "signal.signal(signal.SIGCHLD, signal.SIG_IGN), os.system(f'printf text > ignored-{step}')",
     "closed.fdsm": "append(f'closed.fdsm-{step}', 'text')",
     "renamed": "a, b = tempfile.mkstemp(dir='.'); os.write(a, b'text'), os.rename(b, f'renamed-{step}')",
     "command": "os.system(f'printf text > command-{step}')",
@@ -31,14 +33,14 @@ class PowerCuts(test_drawn.Plays):
     def test_a_file_for_each_step_is_whole_however_it_was_made(self):
         for name, write in WAYS.items():
             files = self.files_after_cut(f"""
-                import tempfile
+                import ctypes, signal, tempfile
                 block.restore(), block.checkpoint(0)
                 for step in 1, 2:
                     {write}
                     block.checkpoint(step)
                 os.kill(os.getpid(), 9)
                 """, 137)
-            self.assertEqual(files, {f"{name}-1": b"text", f"{name}-2": b"text"})
+            self.assertEqual(list(files.values()), [b"text"] * 2, name)
 
     def test_so_is_one_that_was_opened_or_mapped_before_an_earlier_checkpoint(self):
         files = self.files_after_cut("""

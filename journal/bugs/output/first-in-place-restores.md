@@ -11,6 +11,9 @@
 | A helper's `fdsm_keep_files` took NetCDF files back in the middle of an attempt | It passed for the attempt's first call | The note says whether this attempt has been there |
 | After a late call, one rank's log had a hole | The second rank found nothing left to change, and noted so | A change stays noted for the whole restore |
 | A run undid the user's work in the folder of a finished run | The list of late files outlasted the finish | Each entry has its run, and counts only after a failure of that |
+| Going on from the archive emptied all that was kept late | The loader's restore of a blank block put those files back | No list is read while a copy is loaded |
+| A stop took an idle file with lines from after its step | The job had fallen back since the file was put back | Each entry has that step |
+| Files of `mkstemps`, or of commands whose ends are ignored, were not synced | Neither left a trace | Those calls are noted, and ignoring `SIGCHLD` counts as having children |
 | A copy of a run cut the original's log | The list had whole paths | They are relative |
 | A file that a kill had left empty was read from its end | Place 0 counted as the end | Not for an opening that reads, and neither makes nor empties the file |
 | Two names of a rewritten file came back as two files | A twin was sought only among files that stayed | Each file's names are grouped first |

@@ -12,14 +12,15 @@ namespace fdsm {
 
 namespace fs = std::filesystem;
 
-// The stored form has three texts for each, and a zero after each text: the run, the label and
+// The stored form has three texts for each, and a zero after each text: the run and the step, the label and
 // the name.
 bool LateFiles::find(Attachment& self) {
   if (!self.place->in_job || !path_.empty()) return !entries_.empty();
   const auto job = Kept::read_job(self);
   std::error_code missing;
   const fs::path folder = fs::current_path(missing);
-  if (!job || missing) return false;
+  // The archive's loader restores a blank block.
+  if (!job || missing || job->filling != 0) return false;
   work_ = Kept::work_of(self, *job);
   path_ = folder / (".fdsm-late-" + std::to_string(work_) + "-" + std::to_string(self.place->rank));
   std::vector<std::string> texts;
@@ -27,18 +28,20 @@ bool LateFiles::find(Attachment& self) {
   for (const auto text : std::views::split(all, '\0')) texts.emplace_back(text.begin(), text.end());
   run_ = job->run;
   for (std::size_t at = 0; at + 3 < texts.size(); at += 3) {
-    const auto run = static_cast<std::uint32_t>(std::strtoul(texts[at].c_str(), nullptr, 10));
+    char* rest = nullptr;
+    const auto run = static_cast<std::uint32_t>(std::strtoul(texts[at].c_str(), &rest, 10));
     // What a finished run has left is not touched unless the program keeps it again.
     if (run == 0 || run == run_ || (run + 1 == run_ && job->previous_state != job::State::finished))
-      entries_.push_back({run, texts[at + 1], texts[at + 2]});
+      entries_.push_back({run, std::strtoull(rest, nullptr, 10), texts[at + 1], texts[at + 2]});
   }
   return !entries_.empty();
 }
 
 Result<> LateFiles::write() const {
   std::string all;
-  for (const auto& [run, label, name] : entries_) {
-    for (const std::string& text : {std::to_string(run), label, name}) all.append(text).push_back('\0');
+  for (const auto& [run, step, label, name] : entries_) {
+    for (const std::string& text : {std::to_string(run) + " " + std::to_string(step), label, name})
+      all.append(text).push_back('\0');
   }
   return write_private_file(path_, all);
 }
@@ -48,7 +51,7 @@ arrays::Checked<void> LateFiles::add(const Kept& file) {
   if (path_.empty() || ::access(path_.parent_path().c_str(), W_OK) != 0) return {};
   const std::string label = fs::path{file.label()}.lexically_relative(path_.parent_path());
   std::erase_if(entries_, [&](const Entry& entry) { return entry.label == label; });
-  entries_.push_back({run_, label, file.name()});
+  entries_.push_back({run_, 0, label, file.name()});
   return or_refusal(write());
 }
 
@@ -67,11 +70,12 @@ std::unique_ptr<Kept> LateFiles::idle(const Entry& entry, Files kept) const {
 void LateFiles::put_back(Attachment& self, Reserve& reserve, const job::JobRecord& job, Files kept) {
   bool has_changed = false;
   for (Entry& entry : entries_) {
+    if (entry.run == 0 && job.step < entry.step) entry.run = run_;
     const auto file = entry.run != 0 ? idle(entry, kept) : nullptr;
     if (file == nullptr || !file->check_unopened()) continue;
     if (file->is_left(self, job) ||
         (flushing::flush_streams() && file->put_back(self, reserve, job, Kept::Moment::idle)))
-      has_changed = true, entry.run = 0;
+      std::tie(has_changed, entry.run, entry.step) = std::tuple{true, 0U, job.step};
   }
   if (has_changed) std::ignore = write();
 }

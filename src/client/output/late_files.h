@@ -23,9 +23,10 @@ class LateFiles {
 
  private:
   struct Entry {
-    std::uint32_t run = 0;  ///< That has kept it since it was last put back, or zero.
-    std::string label;      ///< As Kept::label(), from the list's folder, so a copy of the tree has its own.
-    std::string name;       ///< As the program gave it.
+    std::uint32_t run = 0;   ///< That has kept it since it was last put back, or zero.
+    std::uint64_t step = 0;  ///< To which it was.
+    std::string label;       ///< As Kept::label(), from the list's folder, so a copy of the tree has its own.
+    std::string name;        ///< As the program gave it.
   };
 
   [[nodiscard]] Result<> write() const;
