@@ -1,7 +1,10 @@
 """After a clean stop kept files are the user's. They also follow a job that is moved or archived."""
 
+import functools
+import os
 import shutil
 import unittest
+from unittest import mock
 
 from models import ModelTest, python
 from user import FDSM, attempt, cluster, run
@@ -107,18 +110,19 @@ class Leaving(ModelTest):
             for step in range(block.restore() + 1, 8):
                 if step in (1, 5, 7):
                     block.keep_files("log"), append("log", str(step))
-                sys.argv[1] == f"fail at {{step}}" and sys.exit(9)
-                sys.argv[1] == f"stop at {{step}}" and {STOP}
+                os.getenv("ENDING") == f"fail at {{step}}" and sys.exit(9)
+                os.getenv("ENDING") == f"stop at {{step}}" and {STOP}
                 block.checkpoint(step)
             """)
         archived = "--continue", "--archive", "a"
-        self.job((*model, "stop at 1"), *archived, status=75)
+        ending = functools.partial(self.enterContext(mock.patch.dict(os.environ)).__setitem__, "ENDING")
+        ending("stop at 1"), self.job(model, *archived, status=75)
         for _ in range(2):
-            self.job((*model, "fail at 6"), "--continue", status=9)
+            ending("fail at 6"), self.job(model, "--continue", status=9)
         shutil.rmtree(self.folder / "c")
-        self.job((*model, "stop at 3"), *archived, status=75)
+        ending("stop at 3"), self.job(model, *archived, status=75)
         self.assertEqual(self.text(), "1")
-        self.job((*model, ""), *archived)
+        ending(""), self.job(model, *archived)
         self.assertEqual(self.text(), "157")
 
     def test_a_late_call_after_a_stop_outlasts_a_restore_past_checkpoints_in_memory(self):
