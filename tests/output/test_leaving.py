@@ -6,6 +6,7 @@ import shutil
 import unittest
 from unittest import mock
 
+from known_issue import known_issue
 from models import ModelTest, python
 from user import FDSM, attempt, cluster, run
 
@@ -124,6 +125,18 @@ class Leaving(ModelTest):
         self.assertEqual(self.text(), "1")
         ending(""), self.job(model, *archived)
         self.assertEqual(self.text(), "157")
+
+    def test_a_job_from_an_archive_that_is_killed_before_its_first_call_should_leave_its_files_too(self):
+        model = python(f"""
+            os.path.exists("stops") and (os.unlink("stops"), {STOP}, os.kill(os.getpid(), 9))
+            block.keep_file("log"), count_to_six(block.restore(), lambda step: append("log", step))
+            """)
+        archived = "--continue", "--archive", "a"
+        self.job(model, *archived, "--max-restarts", 0, status=137)
+        shutil.rmtree(self.folder / "c"), (self.folder / "stops").touch()
+        self.job(model, *archived, status=75), self.add("edit"), self.job(model, *archived)
+        with known_issue("stop-before-first-keep"):
+            self.assertIn("edit", self.text())
 
     def test_a_late_call_after_a_stop_outlasts_a_restore_past_checkpoints_in_memory(self):
         for keep in self.each_way():
