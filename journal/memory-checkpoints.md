@@ -45,7 +45,7 @@ So the job record names the last concluded restore and what it took up, and allo
 | `--max-lost` | Each memory checkpoint carries the work since its base. Otherwise a job that fails every minute would never take a synced one |
 | `--max-restarts` | One counts as progress only after a restore has shown that they serve. Otherwise a job whose memory checkpoints are always lost would restart for ever |
 | Kept files | They are synced for either kind, so no checkpoint names a tail that can die with a host. A prefix keeps copies by the numbers of synced checkpoints, so it rules memory out |
-| Locks | Their tables go back to the base. So a section that was left half done, or a dead holder that was told of, calls for a synced one |
+| Locks | Their tables go back to the base. So any lock that a rank takes calls for a synced one. At first only a broken or unfinished section did, which [gave wrong answers](bugs/checkpoints/overlay-cuts-a-section.md) |
 | A meeting to confirm the copies | Not needed. Each node waits for its own before the next checkpoint's first meeting, which is when the one before may go |
 
 One planted bug was never caught, and was removed: not waiting for operations that are on their way. Those are unacknowledged, and no store can follow from them while all nodes are frozen, so no check can tell. The wait stays.

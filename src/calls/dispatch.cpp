@@ -90,8 +90,6 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
             const auto holder = holder_of(pending.process, unlock.name);
             if (!holder) return finish(id, {Outcome::invalid});
             if (unlock.broken) locks_.mark_broken(*holder, unlock.name);
-            if (unlock.broken && !planted("broken-section-in-memory"))
-              coherence_.frames().changes().note_beyond_block();
             if (unlock.unused) return blocked_.push_back(id);
             if (process.maps) sections_.note_stores(pending.process);
             if (planted("unlock-saves-nothing") && process.borrows) return blocked_.push_back(id);
@@ -315,7 +313,10 @@ void Processes::finish(CallId call, Answer answer) {
   const auto* lock = std::get_if<call::Lock>(&made.call);
   const bool granted = answer.outcome == Outcome::ok || answer.outcome == Outcome::holder_died;
   if (answer.outcome == Outcome::holder_died) ++context_.counters.locks_broken;
-  if (answer.outcome == Outcome::holder_died && lock != nullptr && lock->name.space == LockSpace::program)
+  // A restore frees the locks before it stores a memory checkpoint, and may be lost halfway through that. So
+  // the next holder would find half a section, and not be told.
+  if (granted && lock != nullptr && lock->name.space == LockSpace::program &&
+      processes_.at(made.process).attempt != 0 && !planted("memory-follows-a-section"))
     coherence_.frames().changes().note_beyond_block();
   // Pages are closed for a checkpoint one by one, and a section must not begin on the last of them.
   if (lock != nullptr && granted && coherence_.local().frozen()) coherence_.frames().protect_all();

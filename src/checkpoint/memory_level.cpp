@@ -44,9 +44,8 @@ Task Checkpoints::list_changes(bool& listed) {
     ++context_.counters.memory_closings;
     in_memory_.harvest.close_pages();
   }
-  // A restore frees the locks, and takes what their tables say of dead holders from the synced checkpoint.
-  const bool in_section = (use_locks() || must_prepare_again_) && !planted("memory-cuts-a-section");
-  while (!in_section && coherence_.local().block_bundles_pending()) co_await call_.pause();
+  const auto must_be_synced = [&] { return changes.beyond_block() || must_prepare_again_; };
+  while (!must_be_synced() && coherence_.local().block_bundles_pending()) co_await call_.pause();
 
   // A rank that has seen the stop while it recorded its files takes this checkpoint for the run's last.
   const bool stops = context_.stopping();
@@ -57,7 +56,7 @@ Task Checkpoints::list_changes(bool& listed) {
   for (int tries = 0; tries < most_listings && !listed; ++tries) {
     in_memory_.harvest.list();
     Tally ours = tally_of(rank_, sum, job::bytes_of(changes.balance()));
-    ours.objections = in_section || changes.beyond_block() || stops ? 1 : 0;
+    ours.objections = must_be_synced() || stops ? 1 : 0;
     co_await attend(std::move(ours));
     if (objected()) co_return;
     listed = meetings_.passed()->partials.at(0).values == job::bytes_of(std::uint64_t{0});

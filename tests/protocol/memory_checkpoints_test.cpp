@@ -270,26 +270,47 @@ TEST(MemoryCheckpoints, AWriteOfAnotherThreadOutlastsTheRestoreThatItHasWaitedFo
   EXPECT_EQ(story.words().first, 99U);
 }
 
-TEST(MemoryCheckpoints, AProcessThatJoinsDuringOneCannotStore) {
-  MemoryStory story;
-  story.advance(1);
-  const NodeId slow = story.node_of(1);
-  int meetings = 0;
-  story.lose([&](NodeId from, NodeId, const Batch& batch) {
-    return from == slow && carries<msg::Arrive>(batch) && ++meetings > 1;
-  });
-  for (Process* rank : story.ranks) story.begin(rank->call(memory_step(1)));
-  story.wait(20ms);
+/// A further process of the first rank.
+Process& start_worker(MemoryStory& story) {
   Process& worker = story.attach(story.node_of(0));
   worker.join({.attempt = story.ranks[0]->attempt_and_rank.first});
   story.wait(1ms);
   worker.map();
+  return worker;
+}
+
+/// The first node closes its pages, and then waits for the second until lose_nothing().
+void stall_a_step(MemoryStory& story) {
+  story.lose([slow = story.node_of(1), meetings = 0](NodeId from, NodeId, const Batch& batch) mutable {
+    return from == slow && carries<msg::Arrive>(batch) && ++meetings > 1;
+  });
+  for (Process* rank : story.ranks) story.begin(rank->call(memory_step(1)));
+  story.wait(20ms);
+}
+
+void expect_no_store(MemoryStory& story, Process& worker) {
   EXPECT_FALSE(story.store(worker, 2, 50ms));
   story.lose_nothing();
   story.wait(2s);
   EXPECT_EQ(story.taken(), 1U);
   worker.kill();
   EXPECT_EQ(story.restart(), 1U);
+}
+
+TEST(MemoryCheckpoints, AProcessThatJoinsDuringOneCannotStore) {
+  MemoryStory story;
+  story.advance(1);
+  stall_a_step(story);
+  expect_no_store(story, start_worker(story));
+}
+
+TEST(MemoryCheckpoints, NorCanOneThatHasStoredBefore) {
+  MemoryStory story;
+  Process& worker = start_worker(story);
+  story.advance(1);
+  ASSERT_TRUE(story.store(worker, 1));
+  stall_a_step(story);
+  expect_no_store(story, worker);
 }
 
 TEST(MemoryCheckpoints, ASectionThatWasLeftHalfDoneCallsForASyncedOne) {
@@ -300,6 +321,107 @@ TEST(MemoryCheckpoints, ASectionThatWasLeftHalfDoneCallsForASyncedOne) {
   story.take_step(1, 1s);
   EXPECT_EQ(story.taken(), 0U);
   story.take_step(2);
+  EXPECT_EQ(story.taken(), 1U);
+}
+
+/// The worker has the lock. The ranks come to that step between its two stores.
+void step_amid_a_section(MemoryStory& story, Process& worker, LockName name, std::uint64_t step) {
+  ASSERT_TRUE(story.store_at(worker, Story::word, step));
+  const auto first = story.begin(story.ranks[0]->call(memory_step(step)));
+  const auto second = story.begin(story.ranks[1]->call(memory_step(step)));
+  EXPECT_FALSE(story.outcome(first, 200ms));
+  ASSERT_TRUE(story.store_at(worker, JobStory::other_word, step));
+  ASSERT_EQ(story.outcome(worker.call(call::Unlock{name})), Outcome::ok);
+  ASSERT_EQ(story.outcome(first, 10s), Outcome::ok);
+  ASSERT_EQ(story.outcome(second, 10s), Outcome::ok);
+  story.wait(1s);
+  EXPECT_EQ(story.taken(), 0U);
+  worker.kill();
+  EXPECT_EQ(story.restart(), step);
+}
+
+TEST(MemoryCheckpoints, NoneCutsASectionThatIsUnderWay) {
+  MemoryStory story;
+  const LockName name{LockSpace::program, 3};
+  Process& worker = start_worker(story);
+  ASSERT_EQ(story.outcome(worker.call(call::Lock{name})), Outcome::ok);
+  step_amid_a_section(story, worker, name, 1);
+}
+
+// Had it got the lock at once, the synced checkpoint would pass for the one that the lock calls for.
+TEST(MemoryCheckpoints, NoneCutsASectionThatWasAskedForDuringASyncedOne) {
+  MemoryStory story;
+  const LockName name{LockSpace::program, 3};
+  Process& worker = start_worker(story);
+  story.advance(1);
+  story.lose([](NodeId, NodeId, const Batch& batch) {
+    return std::ranges::any_of(batch.casual, [](const Message& message) {
+      const auto* save = std::get_if<msg::Save>(&message);
+      return save != nullptr &&
+             std::ranges::count(save->extent.pages, Story::word.page, &ExtentPage::page) != 0;
+    });
+  });
+  const auto first = story.begin(story.ranks[0]->call(checkpoint(1)));
+  const auto second = story.begin(story.ranks[1]->call(checkpoint(1)));
+  story.wait(100ms);
+  const auto lock = story.begin(worker.call(call::Lock{name}));
+  EXPECT_FALSE(story.outcome(lock, 100ms));
+  story.lose_nothing();
+  for (const auto& call : {first, second, lock}) ASSERT_EQ(story.outcome(call, 10s), Outcome::ok);
+  step_amid_a_section(story, worker, name, 2);
+}
+
+/// The first rank sets both words under the lock. The second then takes one of the pages, so that each has
+/// half of the section in its portion. They fail, and the next attempt's second node gets none of its pages.
+void stall_the_overlay_of_a_section(MemoryStory& story, LockName name) {
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Lock{name})), Outcome::ok);
+  ASSERT_TRUE(story.store_at(*story.ranks[0], Story::word, 1));
+  ASSERT_TRUE(story.store_at(*story.ranks[0], JobStory::other_word, 1));
+  ASSERT_EQ(story.outcome(story.ranks[0]->call(call::Unlock{name})), Outcome::ok);
+  ASSERT_TRUE(story.store_at(*story.ranks[1], {JobStory::other_word.page, 1}, 7));
+  ASSERT_TRUE(story.all_call(story.ranks, memory_step(1), 10s));
+  story.wait(1s);
+  for (Process* rank : story.ranks) rank->kill();
+  story.ranks = story.start_job({story.node_of(0), story.bystanders()[2]});
+  story.lose([slow = story.node_of(1)](NodeId from, NodeId, const Batch& batch) {
+    return from == slow && carries<msg::Adopt>(batch);
+  });
+  for (Process* rank : story.ranks) story.begin(rank->call(restore()));
+  story.wait(300ms);
+}
+
+void expect_a_whole_section(MemoryStory& story, LockName name) {
+  Process& outsider = story.attach(story.outside());
+  ASSERT_EQ(story.outcome(outsider.call(call::Lock{name}), 10s), Outcome::ok);
+  for (const Address address : {Story::word, JobStory::other_word}) {
+    const auto read = story.finish(story.begin(outsider.read(address.page)), 10s);
+    EXPECT_EQ(word_of(read.value().bytes, address.word), 1U) << "page " << raw(address.page);
+  }
+}
+
+TEST(MemoryCheckpoints, AnOutsiderThatLocksDuringARestoreSeesNoHalfSection) {
+  MemoryStory story;
+  const LockName name{LockSpace::program, 3};
+  stall_the_overlay_of_a_section(story, name);
+  expect_a_whole_section(story, name);
+}
+
+TEST(MemoryCheckpoints, AnOutsiderSeesNoneAfterThatAttemptIsLostEither) {
+  MemoryStory story;
+  const LockName name{LockSpace::program, 3};
+  stall_the_overlay_of_a_section(story, name);
+  EXPECT_EQ(story.read(story.outside()), 1U);
+  story.host(story.node_of(1)).crash();
+  story.wait(5s);
+  expect_a_whole_section(story, name);
+}
+
+TEST(MemoryCheckpoints, AMonitorsLockCallsForNoSyncedOne) {
+  MemoryStory story;
+  const LockName name{LockSpace::program, 3};
+  Process& monitor = story.attach(story.node_of(0));
+  ASSERT_EQ(story.outcome(monitor.call(call::Lock{name})), Outcome::ok);
+  story.take_step(1);
   EXPECT_EQ(story.taken(), 1U);
 }
 
