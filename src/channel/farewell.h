@@ -76,6 +76,7 @@ struct RankReport {
   /// The nodes have ended the attempt, and not because of this rank.
   bool bystander = false;
   std::optional<BadEnd> bad_end;  ///< The first. A process that still runs has outlived the rank.
+  bool died_unfenced = false;     ///< Its program died at work, before its node would have ended it.
 };
 
 }  // namespace fdsm

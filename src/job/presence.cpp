@@ -1,13 +1,11 @@
 #include "job/presence.h"
 
-#include <fcntl.h>
-
 #include <cstring>
 #include <thread>
 
 #include "record/placement.h"
 #include "system/clock.h"
-#include "system/files.h"
+#include "system/folder_mark.h"
 
 namespace fdsm::job {
 namespace {
@@ -32,16 +30,8 @@ call::Wait word_of(const Connection& connection, Roll roll, NodeId host) {
           .offset = static_cast<std::uint16_t>(byte % page_size)};
 }
 
-// A byte of the folder for each run. No file system shares a folder's locks between machines, so a host that
-// has died leaves none behind.
-struct flock byte_of(std::uint32_t run, short type) {
-  return {.l_type = type, .l_whence = SEEK_SET, .l_start = run, .l_len = 1};
-}
-
 bool present_here(const Connection& connection, std::uint32_t run) {
-  const Fd folder{::open(connection.folder().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  struct flock lock = byte_of(run, F_WRLCK);
-  return folder && ::fcntl(folder.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  return is_marked(open_for_marks(connection.folder()), run);
 }
 
 bool is_taken(const Answer& answer) {
@@ -75,10 +65,7 @@ Tried<bool> has_a_launcher(Connection& connection, const JobRecord& record) {
 }  // namespace
 
 Result<Fd> show_presence_here(const std::filesystem::path& folder, std::uint32_t run) {
-  Fd held{::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  struct flock lock = byte_of(run, F_RDLCK);
-  if (!held || ::fcntl(held.get(), F_OFD_SETLK, &lock) != 0) return fail_to_lock(folder);
-  return held;
+  return mark_folder(folder, run);
 }
 
 std::vector<NodeId> stand_ins_for_hosts(std::uint32_t ranks) {

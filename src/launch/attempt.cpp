@@ -7,6 +7,7 @@
 #include "job/presence.h"
 #include "launch/reports/deadlock_check.h"
 #include "launch/story.h"
+#include "link/job_patience.h"
 #include "record/placement.h"
 
 namespace fdsm::launch {
@@ -70,6 +71,13 @@ std::optional<Casualty> Attempt::judge(const RankExit& end) {
       fmt::format("rank {} {}, and node {} did not answer", end.rank, end.exit.describe(), raw(end.node))};
 }
 
+// A pause is no loss. The keepers end the attempt after the job's patience, unless they need nothing of the
+// node.
+bool Attempt::outlasts_patience(bool paused) {
+  paused_since_ = paused ? std::min(paused_since_, boot_time()) : never;
+  return paused && boot_time() - paused_since_ > most_patience;
+}
+
 // A rank need not detach, and success must not be reported, nor a node stopped, over unsaved stores.
 void Attempt::review(const Situation& situation) {
   const auto unsettled = std::span{situation.exits}.subspan(settled_);
@@ -77,7 +85,7 @@ void Attempt::review(const Situation& situation) {
     return stop_ranks();
   job::NodeSet saved;
   for (const RankExit& end : unsettled) {
-    if (end.lost_its_node || situation.paused[raw(end.node)]) return stop_ranks();
+    if (end.lost_its_node || outlasts_patience(situation.paused[raw(end.node)])) return stop_ranks();
     const auto connection = reach(end.node);
     const auto report = connection ? connection->report(number_, end.rank) : std::nullopt;
     if (!report) return;

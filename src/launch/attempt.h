@@ -27,6 +27,7 @@ class Attempt {
   void stop_ranks();
 
   [[nodiscard]] bool saving(const Situation& situation) const { return settled_ < situation.exits.size(); }
+  [[nodiscard]] bool awaits_paused_node() const { return paused_since_ != never; }
   [[nodiscard]] bool done_here(const Situation& situation) const {
     return !situation.ranks_running && !saving(situation);
   }
@@ -39,6 +40,8 @@ class Attempt {
  private:
   /// Null if the node does not answer.
   [[nodiscard]] std::unique_ptr<Connection> reach(NodeId node);
+  /// Of the node whose saves are awaited.
+  [[nodiscard]] bool outlasts_patience(bool paused);
   [[nodiscard]] std::optional<RankReport> report_on(const RankExit& end);
   [[nodiscard]] std::optional<Casualty> judge(const RankExit& end);
   /// Of the exits that are not settled.
@@ -55,6 +58,7 @@ class Attempt {
   std::optional<Casualty> casualty_;
   std::optional<job::NoteUnattached> unattached_;
   std::size_t settled_ = 0;  ///< How many of the exits are known to be good, with their stores saved.
+  Time paused_since_ = never;
   std::size_t stood_in_for_ = 0;
   std::optional<Time> stand_ins_due_;
   bool reported_done_ = false;

@@ -84,8 +84,7 @@ Result<Ending> Launcher::run() {
     pause_ = idle_pause;
     waiting_for_.clear();
     // It has the attempt to end, or has yet to learn whether there is one.
-    link_.set_urgent(run_ == 0 || own_ending_ || (attempt_ && attempt_->casualty()) ||
-                     situation_.paused.any());
+    link_.set_urgent(run_ == 0 || own_ending_ || (attempt_ && attempt_->casualty()));
     // Nothing serves before the nodes are there, and asking would only slow their start.
     connection_ = run_ == 0 && situation_.starting.any() ? nullptr : link_.get();
     if (const Tried<> advanced = connection_ != nullptr ? advance() : tl::unexpected{Outcome::unavailable};
@@ -140,8 +139,8 @@ void Launcher::look_at_ranks() {
 
 // A wrapper may go on for ever after that has cost it its program.
 bool Launcher::nodes_have_ended_attempt() {
-  return attempt_ && !attempt_->casualty() && situation_.ranks_running && connection_ != nullptr &&
-         connection_->era().value_or(Era{}).ended >= attempt_->number();
+  return attempt_ && !attempt_->casualty() && (situation_.ranks_running || attempt_->awaits_paused_node()) &&
+         connection_ != nullptr && connection_->era().value_or(Era{}).ended >= attempt_->number();
 }
 
 std::optional<job::AskToStop> Launcher::stop_to_ask_for() {

@@ -39,7 +39,7 @@ void Link::interrupt(const job::NodeSet& spared) {
   if (connection_ && !spared[raw(connection_->node())]) connection_->interrupt();
 }
 
-Errand::Errand(Supervisor& supervisor, Round round) : link_(supervisor) {
+Errand::Errand(Supervisor& supervisor, Round round, Link::Through through) : link_(supervisor, through) {
   work_ =
       std::async(std::launch::async, [this, round = std::move(round), dismissed = dismissal_.get_future()] {
         do {

@@ -51,7 +51,7 @@ class Errand {
  public:
   using Round = std::function<job::Tried<>(Connection&)>;
 
-  Errand(Supervisor& supervisor, Round round);
+  Errand(Supervisor& supervisor, Round round, Link::Through through = Link::Through::last_node);
   ~Errand();
   Errand(const Errand&) = delete;
   Errand& operator=(const Errand&) = delete;

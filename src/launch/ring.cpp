@@ -1,6 +1,7 @@
 #include "launch/ring.h"
 
 #include "job/presence.h"
+#include "launch/reports/deadlock_check.h"
 #include "launch/story.h"
 #include "record/placement.h"
 
@@ -8,6 +9,21 @@ namespace fdsm::launch {
 
 using job::Roll;
 using job::Tried;
+
+namespace {
+
+std::vector<NodeId> nodes_of(const Site& site, NodeId host) {
+  return raw(host) < site.config.hosts.size() ? nodes_beside(site.config, host) : std::vector{host};
+}
+
+HostSigns::Nodes ask_nodes(const Site& site, const std::vector<NodeId>& nodes) {
+  const auto reports = reports_from(site, nodes);
+  return reports.empty()                        ? HostSigns::Nodes::silent
+         : reports.begin()->second.has_launcher ? HostSigns::Nodes::with_launcher
+                                                : HostSigns::Nodes::without_launcher;
+}
+
+}  // namespace
 
 Ring::Ring(Supervisor& supervisor, const Order& order, std::uint32_t run, Duration patience)
     : supervisor_(supervisor),
@@ -19,7 +35,12 @@ Ring::Ring(Supervisor& supervisor, const Order& order, std::uint32_t run, Durati
 }
 
 void Ring::take_own_lock_anew() {
-  holder_.emplace(supervisor_, [this](Connection& connection) { return hold_own_lock(connection); });
+  // Keepers give the job's patience to the locks of a node with ranks. A lone host has no watcher to keep
+  // waiting.
+  const bool is_watched = working_hosts(supervisor_.site().config).size() > 1;
+  holder_.emplace(
+      supervisor_, [this](Connection& connection) { return hold_own_lock(connection); },
+      is_watched ? Link::Through::first_node : Link::Through::last_node);
 }
 
 void Ring::follow(const job::JobRecord& record, const Situation& situation) {
@@ -83,16 +104,49 @@ Tried<> Ring::watch(Connection& connection, NodeId other) {
   const auto after = job::await_answer(connection, Roll::arrived, other, 0);
   JOB_TRY(after);
   if (*after < job::arrival(run_)) return declare_gone(connection, other, "did not arrive");
-  if (before == after) return declare_gone(connection, other, "was lost");
-  return {};
+  if (before != after) return {};
+  const Tried<HostIs> verdict = look_into(connection, other, *before);
+  JOB_TRY(verdict);
+  return verdict == HostIs::lost ? declare_gone(connection, other, "was lost") : Tried<>{};
+}
+
+Tried<HostIs> Ring::look_into(Connection& connection, NodeId other, std::uint64_t before) {
+  const Site site = site_as_listed_now();
+  const std::vector<NodeId> nodes = nodes_of(site, other);
+  const LockName lock = job::presence_lock(run_, other);
+  const Duration pause = connection.lease() / 8;
+  for (HostSigns signs;; signs.waited += pause) {
+    const Time asked_at = boot_time();
+    signs.nodes = ask_nodes(site, nodes);
+    signs.waited += std::min(boot_time() - asked_at, connection.lease() / 3);
+    const auto record = job::read_record(connection);
+    JOB_TRY(record);
+    signs.costs_attempt = record->state == job::State::running && has_ranks_on(*record, job::set_of(nodes)) &&
+                          connection.era().value_or(Era{}).ended < record->attempt;
+    const auto answer = job::await_answer(connection, Roll::arrived, other, 0);
+    JOB_TRY(answer);
+    signs.has_answered_roll = *answer != before;
+    if (const HostIs verdict = judge_host(signs, connection.lease()); verdict != HostIs::in_doubt)
+      return verdict;
+
+    // It may have answered before we first looked, and be waiting for its lock.
+    JOB_TRY(job::ask(connection, call::Unlock{lock}));
+    std::this_thread::sleep_for(pause);
+    JOB_TRY(job::ask(connection, call::Lock{.name = lock, .tries = true}));
+  }
+}
+
+// A host may have been added since this launcher started.
+Site Ring::site_as_listed_now() const {
+  Site site = supervisor_.site();
+  site.config = load_cluster(site.folder).value_or(site.config);
+  return site;
 }
 
 Tried<> Ring::declare_gone(Connection& connection, NodeId other, std::string_view how) {
-  // The host may have been added since this launcher started.
-  const ClusterConfig config = load_cluster(supervisor_.site().folder).value_or(supervisor_.site().config);
-  const bool known = raw(other) < config.hosts.size();
-  const job::NodeSet nodes = job::set_of(known ? nodes_beside(config, other) : std::vector{other});
-  const std::string why = fmt::format("host {} {}", address_of(config, other), how);
+  const Site site = site_as_listed_now();
+  const job::NodeSet nodes = job::set_of(nodes_of(site, other));
+  const std::string why = fmt::format("host {} {}", address_of(site.config, other), how);
 
   const auto record = job::read_record(connection);
   JOB_TRY(record);

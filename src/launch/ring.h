@@ -2,6 +2,7 @@
 // the job record, so every lock has one waiter and nobody polls.
 #pragma once
 
+#include "launch/host_loss.h"
 #include "launch/link.h"
 #include "launch/order.h"
 
@@ -21,6 +22,9 @@ class Ring {
   void take_own_lock_anew();
   job::Tried<> hold_own_lock(Connection& connection);
   job::Tried<> watch(Connection& connection, NodeId other);
+  /// With its lock, which was free while its answer to the roll was still `before`.
+  job::Tried<HostIs> look_into(Connection& connection, NodeId other, std::uint64_t before);
+  [[nodiscard]] Site site_as_listed_now() const;
   job::Tried<> declare_gone(Connection& connection, NodeId other, std::string_view how);
 
   Supervisor& supervisor_;

@@ -15,6 +15,11 @@ Casualty casualty_of(std::uint32_t rank, const BadEnd& end) {
           fmt::format("process {} of rank {} {}", end.pid, rank, how)};
 }
 
+/// A rank that was killed, and not by its node, is a loss of its own, whatever has ended the attempt since.
+bool is_bystander(const RankReport& report, bool killed) {
+  return report.bystander && !(killed && report.died_unfenced);
+}
+
 }  // namespace
 
 bool must_attach(const job::JobRecord& record, const Order& order) {
@@ -33,7 +38,7 @@ std::string describe_unattached(const job::JobRecord& record) {
 std::optional<Casualty> judge_running_rank(std::uint32_t rank, const RankReport& report) {
   if (!report.bad_end || report.bad_end->outlived_rank) return std::nullopt;
   Casualty casualty = casualty_of(rank, *report.bad_end);
-  if (report.bystander) casualty.cause = Cause::bystander;
+  if (is_bystander(report, report.bad_end->is_loss())) casualty.cause = Cause::bystander;
   return casualty;
 }
 
@@ -43,7 +48,9 @@ std::optional<Casualty> judge_rank(std::uint32_t rank, const Exit& exit, const R
   // A wrapper may give a failure another status.
   if (inner && (inner->cause != Cause::failure || exit.status() == 0 || exit.killed())) return inner;
   if (exit.status() != 0) {
-    const Cause cause = report.bystander ? Cause::bystander : exit.killed() ? Cause::loss : Cause::failure;
+    const Cause cause = is_bystander(report, exit.killed()) ? Cause::bystander
+                        : exit.killed()                     ? Cause::loss
+                                                            : Cause::failure;
     return Casualty{cause, exit.status(), fmt::format("rank {} {}", rank, exit.describe())};
   }
   if (report.bystander) return Casualty{Cause::bystander, 1, ended_by_nodes};

@@ -3,12 +3,6 @@
 #include "core/planted.h"
 
 namespace fdsm {
-namespace {
-
-constexpr int least_patient_leases = 4;
-constexpr Duration most_patience = std::chrono::seconds{60};
-
-}  // namespace
 
 void RestartCost::follow(const Context& context) {
   const Time now = context.now;

@@ -8,6 +8,9 @@
 
 namespace fdsm {
 
+inline constexpr int least_patient_leases = 4;
+inline constexpr Duration most_patience = std::chrono::seconds{60};
+
 /// What a restart would cost this node's ranks.
 class RestartCost {
  public:

@@ -94,6 +94,13 @@ void Endings::note_hang_up(Program& program) {
     watched->second.region = std::move(program.region);
 }
 
+void Endings::note_fence(const Program& program) {
+  poll();
+  const auto by_handle = watched_.find(program.id);
+  const Watched* alive = by_handle != watched_.end() ? &by_handle->second : find(program.process.pid());
+  if (alive != nullptr) ranks_.at(alive->rank).fenced = true;
+}
+
 Endings::Watched* Endings::find(int pid) {
   const auto found =
       std::ranges::find(watched_, pid, [](const auto& entry) { return entry.second.process.pid(); });
@@ -188,6 +195,9 @@ void Endings::on_death(ProcessId id) {
   Rank& rank = ranks_.at(number);
   note_dismissals(number);
   dead.dismissed = was_dismissed(dead);
+  // One that attaches to an attempt that has ended is ended by its library.
+  const bool at_work = !dead.farewell->exited && (dead.farewell->handles != 0 || attempt_stands());
+  rank.died_unfenced |= at_work && !rank.fenced && (dead.is_launchers_child || judge(dead).has_value());
   const bool left_behind =
       Farewell::serves_parent(role) && (rank.has_exited || (dead.had_principal && !has_principal(number)));
   std::optional<BadEnd>& first = left_behind ? rank.left_behind : dead.has_worked ? rank.bad_end : rank.doubt;
@@ -235,7 +245,8 @@ RankReport Endings::report(std::uint32_t attempt, std::uint32_t number) {
   if (rank == ranks_.end()) return {.bystander = ended};
   RankReport report{.attached = rank->second.attached,
                     .bystander = ended && !rank->second.ended_attempt,
-                    .bad_end = rank->second.bad_end ? rank->second.bad_end : rank->second.doubt};
+                    .bad_end = rank->second.bad_end ? rank->second.bad_end : rank->second.doubt,
+                    .died_unfenced = rank->second.died_unfenced};
   note_dismissals(number);
   for (const auto& [id, other] : watched_) {
     if (report.bad_end || other.rank != number || !answers_for_rank(other)) continue;

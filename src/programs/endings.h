@@ -25,6 +25,8 @@ class Endings {
   void watch(const Program& program);
   /// Call it before the engine hears that the program has gone. It may take the program's region.
   void note_hang_up(Program& program);
+  /// Call it before the node ends the program.
+  void note_fence(const Program& program);
   /// It is about to change the block, or makes a collective call. Until then its process only looks on.
   void note_work(Program& program);
   /// Ends the attempt if the rank has had a bad end, since no checkpoint may keep what that left half done.
@@ -54,6 +56,8 @@ class Endings {
     bool attached = false;
     bool has_exited = false;
     bool ended_attempt = false;
+    bool fenced = false;
+    bool died_unfenced = false;
     std::optional<BadEnd> bad_end{};
     /// Of a process that had yet to work. It may have been the rank's program, unless another does the work.
     std::optional<BadEnd> doubt{};

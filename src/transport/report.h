@@ -46,7 +46,8 @@ struct NodeReport {
   std::string folder;           ///< The cluster's, on the node's host. Absolute.
   std::uint32_t host_list = 0;  ///< The digest of the one that it goes by.
   NodeProgress progress{};
-  std::uint64_t visits = 0;  ///< How many starts it has heard of nodes that are not retired.
+  std::uint64_t visits = 0;   ///< How many starts it has heard of nodes that are not retired.
+  bool has_launcher = false;  ///< One that has joined a run lives on the node's host.
 
   static constexpr std::string_view doubt =
       "its disk has shown damage, so all its copies are being read again; check the disk";

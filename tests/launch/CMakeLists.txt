@@ -1,4 +1,4 @@
-add_executable(host_list_tests host_list_test.cpp moving_test.cpp node_count_test.cpp binding_test.cpp)
+add_executable(host_list_tests host_list_test.cpp host_loss_test.cpp moving_test.cpp node_count_test.cpp binding_test.cpp)
 target_link_libraries(host_list_tests PRIVATE fdsm_launch GTest::gtest_main)
 add_test(NAME launch.host_list COMMAND host_list_tests)
 
@@ -24,6 +24,7 @@ fdsm_user_test(launch.local_locks test_local_locks.py CLASS LocalLocks)
 fdsm_user_test(launch.killed_starts test_local_locks.py CLASS KilledStarts PROCESSORS 1)
 fdsm_user_test(launch.shared_nodes test_shared_nodes.py ALSO_UNLENT)
 fdsm_user_test(launch.cores test_cores.py)
+fdsm_user_test(launch.lost_hosts test_lost_hosts.py)
 fdsm_user_test(launch.return test_return.py)
 fdsm_user_test_in_parts(4 launch.slurm test_slurm.py CLASS Slurm SANITIZED)
 fdsm_user_test(launch.slurm_ocean test_slurm.py CLASS Ocean PROCESSORS 8 SANITIZED LONG)

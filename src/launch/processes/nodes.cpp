@@ -14,6 +14,7 @@
 #include "system/files.h"
 #include "system/parallel.h"
 #include "system/pid_file.h"
+#include "system/process_state.h"
 #include "system/stop_signals.h"
 #include "system/text.h"
 #include "system/unix_socket.h"
@@ -331,7 +332,8 @@ void NodeGroup::look_for_pause(NodeId id, Node& node, Time now) {
     if (node.state != State::paused) return;
     say("node {} runs again", raw(id));
     node.state = State::starting;
-  } else if (!node.stopped_since) {
+  } else if (const std::string mark = mark_of_running(node.process->pid());
+             std::exchange(node.stopped_with, mark) != mark || !node.stopped_since) {
     node.stopped_since = now;
   } else if (node.state != State::paused && now - *node.stopped_since >= site_.config.lease / 2) {
     say("node {} is paused; it gets no rank until it runs again", raw(id));

@@ -56,6 +56,7 @@ class NodeGroup {
     unsigned failed_starts = 0;  ///< In a row.
     Time next_start = never;
     std::optional<Time> stopped_since;
+    std::string stopped_with{};  ///< Its mark_of_running() then.
   };
 
   void launch(NodeId id, Node& node);
