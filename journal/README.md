@@ -124,6 +124,8 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [Where a run's time goes](time-split.md) | current |
 | [A clean stop](clean-stop.md) | current |
 | [Stragglers, drains and a view of the job](stragglers.md) | current |
+| [A drain moves seats](draining-seats.md) | current |
+| [When a host is lost](when-a-host-is-lost.md) | current |
 | [An archive of checkpoints](archive.md) | current |
 | [A restart runs the same build](a-restart-runs-the-same-build.md) | current |
 | [A rank keeps its count of cores](a-rank-keeps-its-cores.md) | current |

@@ -57,6 +57,7 @@ void Inquiries::start(CallId call, const call::Survey& survey) {
   inquiry.surveyed.assign(inquiry.unanswered.begin(), inquiry.unanswered.end());
   inquiry.kind = Inquiry::Kind::survey;
   inquiry.canvasses = survey.canvasses;
+  inquiry.leaving = {survey.leaving.begin(), survey.leaving.end()};
   inquiry.limit = context_.now + context_.lease_over(3);
   for (const ShardId shard : inquiry.unanswered) {
     for (const Seat& seat : directory_.view(shard).seats) inquiry.unheard.insert(seat.node);
@@ -124,6 +125,38 @@ void Inquiries::take_survey_answer(Inquiry& inquiry, Peer from, const msg::Stand
   // The steward may not have noticed yet that such a host is back.
   for (const Replacement& change : inquiry.spreadings[standing.shard] = directory_.spreadings(standing.shard))
     await_word(inquiry, change.by);
+  if (inquiry.leaving.empty()) return;
+  std::vector<NodeId>& successors = inquiry.successors[standing.shard];
+  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
+    if (leaves(inquiry, standing.view.seats[seat].node))
+      std::ranges::copy(directory_.candidates(standing.shard, seat), std::back_inserter(successors));
+  }
+  for (const NodeId node : successors) await_word(inquiry, node);
+}
+
+bool Inquiries::leaves(const Inquiry& inquiry, NodeId node) const {
+  return inquiry.leaving.contains(node) || links_.drained(node);
+}
+
+Relief Inquiries::relief(const Inquiry& inquiry, ShardId shard) const {
+  const auto successors = inquiry.successors.find(shard);
+  if (successors == inquiry.successors.end()) return Relief::under_way;  // Its steward has not answered.
+  const msg::Standing& standing = inquiry.standings.at(shard);
+  const auto stays = [&](NodeId node) { return !leaves(inquiry, node); };
+  const auto works = [&](NodeId node) {
+    return links_.answered_since(node, inquiry.began) && links_.can_keep(node);
+  };
+  const auto serves = [&](NodeId node) { return stays(node) && works(node); };
+  if (std::ranges::any_of(successors->second, serves)) return Relief::under_way;
+  if (std::cmp_less(std::ranges::count_if(standing.view.seats, stays, &Seat::node), quorum) &&
+      std::ranges::none_of(successors->second, stays))
+    return Relief::impossible;
+  // Beside a keeper that is away for good, a shard never counts as mended.
+  const bool copies_are_due =
+      !standing.mended && std::ranges::all_of(standing.view.seats, works, &Seat::node);
+  return copies_are_due || std::cmp_less(std::ranges::count_if(standing.present, serves, &Peer::node), quorum)
+             ? Relief::under_way
+             : Relief::complete;
 }
 
 void Inquiries::await_word(Inquiry& inquiry, NodeId node) {
@@ -237,10 +270,11 @@ Health Inquiries::health(const Inquiry& inquiry) const {
     const auto spreadings = inquiry.spreadings.find(shard);
     const bool crowded = spreadings != inquiry.spreadings.end() &&
                          std::ranges::any_of(spreadings->second, [&](const Replacement& change) {
-                           return heard(change.by) && links_.can_keep(change.by);
+                           return heard(change.by) && links_.takes_seats(change.by);
                          });
     health.serving += present >= quorum ? 1 : 0;
     health.crowded += crowded ? 1 : 0;
+    if (!inquiry.leaving.empty()) health.relief = std::max(health.relief, relief(inquiry, shard));
     health.whole += present == keeper_count && settled && !crowded ? 1 : 0;
   }
   health.missing.assign(missing.begin(), missing.end());

@@ -48,7 +48,9 @@ class Inquiries {
     std::map<std::pair<ShardId, Generation>, std::set<NodeId>> witnesses;
     std::vector<ShardId> concerned;  ///< As in call::Spread.
     std::uint32_t delegates = 0;
-    bool canvasses = false;  ///< As in call::Survey.
+    bool canvasses = false;                             ///< As in call::Survey,
+    std::set<NodeId> leaving;                           ///< like this.
+    std::map<ShardId, std::vector<NodeId>> successors;  ///< The hosts that could take a seat of those.
   };
 
   /// The first so many nodes each ask a share of the shards, unless they are silent.
@@ -60,6 +62,8 @@ class Inquiries {
   void await_word(Inquiry& inquiry, NodeId node);
   [[nodiscard]] bool same_list(NodeId node) const;
   [[nodiscard]] bool finished(Inquiry& inquiry) const;
+  [[nodiscard]] bool leaves(const Inquiry& inquiry, NodeId node) const;
+  [[nodiscard]] Relief relief(const Inquiry& inquiry, ShardId shard) const;
   [[nodiscard]] Health health(const Inquiry& inquiry) const;
 
   Context& context_;

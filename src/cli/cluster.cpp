@@ -197,14 +197,15 @@ void add_cluster(CLI::App& app) {
   add_command.footer(every_folder);
 
   CLI::App& drain_command =
-      verb("drain", "Move the job's ranks off hosts at a checkpoint, so that a reboot loses no step",
+      verb("drain", "Move ranks and pages off hosts, so that switching them off loses no step",
            [](const Options& given) { return drain_hosts(given.site.dir, given.drain); });
   drain_command.add_option("hosts", options->drain.names, "Host names or node numbers")
       ->check(not_empty)
       ->required();
   drain_command.add_flag("--undo", options->drain.undo, "Let the job use them again");
   drain_command.add_flag("--no-wait", options->drain.no_wait, "Return as soon as the job has heard");
-  add_duration(drain_command, "--timeout", options->drain.timeout, "The longest wait for the ranks to leave");
+  add_duration(drain_command, "--timeout", options->drain.timeout,
+               "The longest wait for the ranks and pages to leave");
   drain_command.footer(
       "Give it once, on any of the job's hosts. A host is taken back when its launcher starts anew.");
 

@@ -6,7 +6,8 @@
 #include "cluster/host_changes.h"
 #include "config/units.h"
 #include "job/presence.h"
-#include "launch/reports/job_note.h"
+#include "launch/drained_nodes.h"
+#include "launch/story.h"
 #include "record/placement.h"
 #include "system/clock.h"
 
@@ -44,6 +45,92 @@ job::Tried<job::JobRecord> ask_to_drain(Connection& connection, job::Drain& drai
   return record;
 }
 
+// A host that went during the restore would end that attempt.
+bool ranks_have_left(const job::JobRecord& record, const job::NodeSet& nodes) {
+  return !record.active() || (record.state == job::State::running && !has_ranks_on(record, nodes) &&
+                              (record.attempt_restored() || !record.restores));
+}
+
+Relief relief_of(Connection& connection, const job::NodeSet& nodes) {
+  const Answer answer = connection.call(call::Survey{.leaving = job::members(nodes)},
+                                        drain_call_timeout + std::chrono::ceil<Timeout>(connection.lease()));
+  const auto* health = std::get_if<Health>(&answer.report);
+  return health != nullptr ? health->relief : Relief::under_way;
+}
+
+class Draining {
+ public:
+  Draining(launch::Site site, const std::vector<NodeId>& nodes, const DrainRequest& request)
+      : site_(std::move(site)),
+        request_(request),
+        names_(printable(launch::some_of(request.names))),
+        drain_{.nodes = job::set_of(nodes),
+               .why = "`fdsm cluster drain` was given for " + launch::some_of(request.names),
+               .undo = request.undo} {}
+
+  /// What is still awaited. Once that is nothing, it has told the user.
+  Result<std::string> look() {
+    if (!connection_ || !connection_->usable()) FDSM_TRY(attach());
+    const auto record = ask_to_drain(*connection_, drain_);
+    if (!record && connection_->usable() && record.error() == Outcome::invalid) return fail(last_error());
+    if (!record) return "the cluster does not serve";
+    if (record->active() && !request_.undo && (drain_.nodes & ~record->drained).any())
+      return fail("the drain was ended before the ranks and pages had left");
+    // Their launchers tell them too, where they have any.
+    launch::set_drained(site_, drain_.nodes, !request_.undo);
+    if (request_.undo || request_.no_wait) return tell_of_beginning(*record);
+    if (!ranks_have_left(*record, drain_.nodes))
+      return "the job will leave at its next fdsm_step or checkpoint, but has not yet";
+    return look_at_pages(drain_.nodes | (record->active() ? record->drained : job::NodeSet{}));
+  }
+
+ private:
+  Result<> attach() {
+    auto connection = attach_for_job(site_.folder, site_.config);
+    if (!connection) {
+      return fail(fmt::format(
+          "nothing can be drained from here: {}. If the cluster runs, give the command on one of its hosts",
+          connection.error().message));
+    }
+    connection_ = std::move(*connection);
+    return {};
+  }
+
+  [[nodiscard]] std::string tell_of_beginning(const job::JobRecord& record) const {
+    if (record.active()) {
+      fmt::print("The job {} {} at a checkpoint{}.\n", request_.undo ? "takes back" : "leaves", names_,
+                 request_.undo ? ", if it has need" : "");
+    } else {
+      fmt::print("No job is running. Pages {} {}.\n", request_.undo ? "may return to" : "now move off",
+                 names_);
+    }
+    return {};
+  }
+
+  Result<std::string> look_at_pages(const job::NodeSet& leaving) {
+    const Relief relief = relief_of(*connection_, leaving);
+    if (relief == Relief::under_way)
+      return "no rank runs there, but the other hosts cannot yet do without their pages";
+    if (relief == Relief::impossible) {
+      return fail(fmt::format(
+          "no rank runs on {}, but too few hosts are left to take the pages of all that are drained, so they "
+          "must not all go down. Add hosts, or take some back with --undo",
+          names_));
+    }
+    fmt::print(
+        "Drained {}: no rank runs there, and other hosts have all pages. The job's command, given there "
+        "anew, ends the drain.\n",
+        names_);
+    return "";
+  }
+
+  const launch::Site site_;
+  const DrainRequest& request_;
+  const std::string names_;
+  job::Drain drain_;
+  std::unique_ptr<Connection> connection_;
+};
+
 }  // namespace
 
 Result<int> drain_hosts(const std::string& dir, const DrainRequest& request) {
@@ -52,49 +139,14 @@ Result<int> drain_hosts(const std::string& dir, const DrainRequest& request) {
   FDSM_TRY(config);
   const auto nodes = launch::nodes_named(*config, request.names);
   FDSM_TRY(nodes);
-  const std::string names = launch::some_of(request.names);
-  job::Drain drain{.nodes = job::set_of(*nodes),
-                   .why = "`fdsm cluster drain` was given for " + names,
-                   .undo = request.undo};
-
-  auto connection = attach_for_job(folder, *config);
-  if (!connection && !launch::progress_on({folder, *config}, ~job::NodeSet{}, drain_call_timeout).empty())
-    return fail(
-        "no node of this cluster answers on this machine; give the command on one of the job's hosts");
-  for (const Time due = boot_time() + request.timeout; connection;
-       std::this_thread::sleep_for(between_drain_looks)) {
-    const auto record = ask_to_drain(**connection, drain);
-    if (!record && !(*connection)->usable()) {
-      connection = attach_for_job(folder, *config);
-      if (!connection && launch::notes_in({folder, *config}).record.active())
-        return fail("this machine's nodes have stopped; give the command again on one of the job's hosts");
-      continue;
-    }
-    if (!record && record.error() == Outcome::invalid) return fail(last_error());
-    if (record && !record->active()) break;
-    if (record && (request.undo || request.no_wait)) {
-      fmt::print("The job {} {} at a checkpoint{}.\n", request.undo ? "takes back" : "leaves",
-                 printable(names), request.undo ? ", if it has need" : "");
-      return 0;
-    }
-    // A host that went during the restore would end that attempt.
-    if (record && record->state == job::State::running && !has_ranks_on(*record, drain.nodes) &&
-        (record->attempt_restored() || !record->restores)) {
-      fmt::print("Drained {}: no rank runs there. The job's command, given there anew, ends the drain.\n",
-                 printable(names));
-      return 0;
-    }
-    if (record && (drain.nodes & ~record->drained).any())
-      return fail("the drain was ended before the ranks had left");
-    if (boot_time() < due) continue;
-    return fail(fmt::format("{} after {}",
-                            drain.run == 0
-                                ? "the cluster does not serve"
-                                : "the job will leave at its next fdsm_step or checkpoint, but has not yet",
-                            format_duration(request.timeout)));
+  Draining draining{{folder, *config}, *nodes, request};
+  for (const Time due = boot_time() + request.timeout;; std::this_thread::sleep_for(between_drain_looks)) {
+    const Result<std::string> awaited = draining.look();
+    FDSM_TRY(awaited);
+    if (awaited->empty()) return 0;
+    if (boot_time() >= due)
+      return fail(fmt::format("{} after {}", *awaited, format_duration(request.timeout)));
   }
-  fmt::print("No job is running in {}, so there is nothing to move.\n", printable(dir));
-  return 0;
 }
 
 }  // namespace fdsm::cli

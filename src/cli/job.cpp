@@ -26,8 +26,8 @@ class JobView {
   }
 
   [[nodiscard]] bool has_job() const { return note_.record.run != 0; }
-  /// Nodes of another version tell nothing, and their job may well be running.
-  [[nodiscard]] Result<> check_version() const;
+  /// Nodes of another version, or out of reach, tell nothing, and their job may well be running.
+  [[nodiscard]] Result<> check_can_tell() const;
   [[nodiscard]] nlohmann::ordered_json json() const;
 
  private:
@@ -56,14 +56,16 @@ class JobView {
   std::vector<RankProgress> ranks_;  ///< The slowest first. With no pid if nothing is known.
 };
 
-Result<> JobView::check_version() const {
+Result<> JobView::check_can_tell() const {
   if (!answers_.empty()) return {};
   const auto replies = load_key(site_.folder.key()).and_then([&](const ClusterKey& key) {
     return observe(site_.config, key, {}, job_view_patience);
   });
   for (std::size_t node = 0; replies && node < replies->size(); ++node) {
-    if (const auto& reply = (*replies)[node];
-        !reply && reply.error().message.starts_with("it speaks protocol version")) {
+    const auto& reply = (*replies)[node];
+    if (!reply && reply.error().code == ETIMEDOUT && note_.record.active() && !note_.is_stale(site_))
+      return fail("cannot tell how the job is, since no node answers from here. Ask on one of its hosts");
+    if (!reply && reply.error().message.starts_with("it speaks protocol version")) {
       return fail(fmt::format("cannot tell how the job is. Ask with the fdsm that {} runs: {}",
                               site_.config.name(static_cast<NodeId>(node)), reply.error().message));
     }
@@ -268,7 +270,7 @@ Result<int> show_job(const std::string& dir, bool json) {
   const auto config = load_cluster(folder);
   FDSM_TRY(config);
   const JobView view{{folder, *config}};
-  FDSM_TRY(view.check_version());
+  FDSM_TRY(view.check_can_tell());
   if (!view.has_job()) return fail("no job is running in " + dir + ", and none has left a note there");
   json ? print_json(view.json()) : print_job_view(view.json());
   return 0;

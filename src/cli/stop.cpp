@@ -46,6 +46,9 @@ Result<int> run_stop(const StopRequest& request) {
       : may_run_elsewhere(folder, *config) ? launch::ask_to_stop_by_note(folder.root, request.timeout)
                                            : false;
   FDSM_TRY(asked);
+  if (!*asked && !connection && launch::working_hosts(*config).size() > 1)
+    return fail("no job is running in " + request.dir +
+                " on this host. If one runs on others, give the command there");
   if (!*asked) return fail("no job is running in " + request.dir);
   fmt::print(stderr, "the job will stop at its next fdsm_step or checkpoint\n");
   return 0;

@@ -194,7 +194,8 @@ struct Survey {
   static constexpr bool only_asks = true;
   std::uint32_t part = 0;
   std::uint32_t parts = 1;
-  bool canvasses = false;  ///< For Health::stranded. It costs a question to every host.
+  bool canvasses = false;         ///< For Health::stranded. It costs a question to every host.
+  std::vector<NodeId> leaving{};  ///< For Health::relief.
 };
 /// Answers once every node knows this one's era, or three keepers of every shard have known it for a lease. A
 /// node that still holds a lease by then has heard it from them.
@@ -247,6 +248,13 @@ struct Whereabouts {
   bool steady = false;  ///< The page is not open for stores, and the answer is not out of date.
 };
 
+/// Whether the other nodes can do without those that are leaving or drained. Each is worse than the last.
+enum class Relief : std::uint8_t {
+  complete,  ///< No more of their seats can move, and every shard has three keepers elsewhere.
+  under_way,
+  impossible,  ///< They have three seats of a shard, and no other host could take one.
+};
+
 struct Health {
   std::uint32_t shards = 0;
   std::uint32_t serving = 0;  ///< Open, with three keepers or more.
@@ -269,6 +277,7 @@ struct Health {
   /// Nodes that do not answer, and without which some shard has no three keepers, as far as all others know.
   std::vector<NodeId> stranded{};
   std::vector<NodeId> busy{};  ///< They run, but have had no time to answer. They are not `missing`.
+  Relief relief = Relief::complete;
 };
 
 /// While host lists differ, shards that look whole may depend on a host that was retired elsewhere.

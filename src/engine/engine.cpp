@@ -287,6 +287,8 @@ void Engine::set_hosts(std::vector<Host> hosts) {
   parts_->directory.follow_hosts();
 }
 
+void Engine::set_drained(bool drained) { parts_->context.drained = drained; }
+
 void Engine::outlived(Incarnation predecessor) {
   parts_->inputs.emplace_back([this, predecessor] { parts_->links.outlive(predecessor); });
 }

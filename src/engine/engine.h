@@ -47,6 +47,8 @@ class Engine {
   /// What it now adds to its timeouts, because of that or of a full network.
   [[nodiscard]] Duration grace() const;
   void set_hosts(std::vector<Host> hosts);
+  /// While it is, its seats move to other hosts, if any can take them.
+  void set_drained(bool drained);
   /// That earlier start of this node has ended for certain, and so has every process that was attached to it.
   void outlived(Incarnation predecessor);
 

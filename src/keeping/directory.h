@@ -24,7 +24,7 @@ namespace fdsm {
 
 struct Replacement {
   enum class Reason : std::uint8_t {
-    need,    ///< The keeper that leaves is gone, retired or too close to another.
+    need,    ///< The keeper that leaves is gone, retired, drained or too close to another.
     writer,  ///< The one that comes is to be View::writer.
     home,    ///< Or is one of those that should keep the shard.
   };

@@ -23,7 +23,7 @@ bool Homing::proved(NodeId node) {
     probation = {now, now, relapsed ? std::min(probation.relapses + 1, most_relapses) : 0};
   }
   links_.keep_in_touch(node);
-  if (!links_.can_keep(node) || links_.slow_disk(node) ||
+  if (!links_.takes_seats(node) || links_.slow_disk(node) ||
       links_.grace(node) > context_.grace + context_.timing.lease)
     probation.prompt_since = now;
   return planted("no-probation") || now - probation.prompt_since >= least * (1 << probation.relapses);
@@ -50,7 +50,7 @@ std::optional<Replacement> Homing::next(ShardId shard, const KeptShard& kept, bo
   }
   for (const Replacement& move : moves) {
     if (leaver(move) == mover) continue;
-    if (hurry ? links_.can_keep(move.by) : proved(move.by) && idle && context_.now >= rests_until_)
+    if (hurry ? links_.takes_seats(move.by) : proved(move.by) && idle && context_.now >= rests_until_)
       return move;
   }
   return std::nullopt;

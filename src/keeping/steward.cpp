@@ -74,6 +74,10 @@ Steward::Steward(Context& context, Links& links, Directory& directory, Finder& f
   });
 }
 
+bool Steward::must_leave(NodeId node) const {
+  return context_.host(node).retired || context_.host(node).lost || links_.drained(node);
+}
+
 std::optional<Replacement> Steward::replacement(ShardId shard, Duration early, bool for_restore) {
   const Seats& seats = directory_.view(shard).seats;
   // Three of the four that stay must take part, so a keeper that works waits until the absent are replaced.
@@ -86,8 +90,7 @@ std::optional<Replacement> Steward::replacement(ShardId shard, Duration early, b
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
     const NodeId node = seats[seat].node;
     if ((absent > 1 && links_.can_keep(node)) || (goes_first && seat != unaware)) continue;
-    const Host host = context_.host(node);
-    const bool leaving = host.retired || host.lost ||
+    const bool leaving = must_leave(node) ||
                          (for_restore && goes_with_restore(context_, links_.away_for(node))) ||
                          links_.away_for(node) > replace_after(context_, shard) -
                                                      std::min(early, context_.settings.replace_after / 2);
@@ -102,6 +105,7 @@ std::optional<Replacement> Steward::replacement(ShardId shard, Duration early, b
     std::size_t awaited = 0;
     for (const NodeId candidate : candidates) {
       links_.keep_in_touch(candidate);
+      if (links_.drained(candidate)) continue;
       if (links_.can_keep(candidate)) {
         if (awaited == 0) return Replacement{.seat = seat, .by = candidate};
         break;
@@ -220,7 +224,7 @@ void Steward::consider_seating(ShardId shard, const KeptShard& kept, Watch& watc
     return;
   }
   const auto change = seat_for_writer(context_, directory_, shard, kept);
-  if (!change) return;
+  if (!change || links_.drained(change->by)) return;
   if (!links_.can_keep(change->by)) {
     links_.keep_in_touch(change->by);
     return notice(shard);
@@ -232,9 +236,7 @@ void Steward::consider_seating(ShardId shard, const KeptShard& kept, Watch& watc
 
 bool Steward::at_rest(ShardId shard, const Watch& watch) const {
   const View& view = directory_.view(shard);
-  const auto leaves = [&](const Seat& seat) {
-    return context_.host(seat.node).retired || context_.host(seat.node).lost;
-  };
+  const auto leaves = [&](const Seat& seat) { return must_leave(seat.node); };
   return context_.now - watch.view_since > 2 * context_.timing.lease && context_.now >= watch.seating_until &&
          watch.due_since == never && keeper_.serving(shard) && (!watch.reset || made_whole(shard, watch)) &&
          directory_.at_home(shard) && std::ranges::none_of(view.seats, leaves);
@@ -289,6 +291,7 @@ std::optional<Replacement> Steward::first_at_hand(std::span<const Replacement> c
     const NodeId node = changes[index].by;
     const bool called = index < 2;
     if (called) links_.keep_in_touch(node);
+    if (links_.drained(node)) continue;
     if (links_.can_keep(node) && links_.answered_since(node, context_.now - context_.settings.lease))
       return changes[index];
     if (called && links_.away_for(node) < context_.timing.interest)
@@ -366,7 +369,8 @@ bool Steward::puts_off(ShardId shard, const KeptShard& kept) const {
 bool Steward::my_turn(ShardId shard, const KeptShard& kept, const Watch& watch) const {
   const View& view = directory_.view(shard);
   const auto goes_last = [&](NodeId node) {
-    return context_.host(node).retired || links_.suspect(node) || kept.bars.distrusted(node, context_.now) ||
+    return context_.host(node).retired || links_.drained(node) || links_.suspect(node) ||
+           kept.bars.distrusted(node, context_.now) ||
            (kept.steward_unreachable && node == view.steward.node);
   };
   int ahead = 0;

@@ -57,6 +57,7 @@ class Steward {
   };
 
   [[nodiscard]] Need need(ShardId shard, const KeptShard& kept, const Watch& watch);
+  [[nodiscard]] bool must_leave(NodeId node) const;
   /// One that is due, or will be within `early`. A reset `for_restore` looks further ahead.
   [[nodiscard]] std::optional<Replacement> replacement(ShardId shard, Duration early,
                                                        bool for_restore = false);

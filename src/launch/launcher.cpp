@@ -307,6 +307,7 @@ Tried<> Launcher::advance() {
   job_watch_.follow(record_, leads());
   archiving_.follow(record_, leads());
   ring_->follow(record_, situation_);
+  drained_nodes_.follow(record_, situation_);
   switch (record_.state) {
     case State::abandoned:
       return lose_attempt(1, "the launchers were out of touch");

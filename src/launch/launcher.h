@@ -7,6 +7,7 @@
 #include "launch/admission.h"
 #include "launch/archiving.h"
 #include "launch/attempt.h"
+#include "launch/drained_nodes.h"
 #include "launch/inputs/input_watch.h"
 #include "launch/preparation.h"
 #include "launch/processes/rank_inputs.h"
@@ -103,6 +104,7 @@ class Launcher {
   Narrator narrator_;
   Lookout lookout_{supervisor_, call_timeout_};
   LossWatch loss_watch_{site_, order_};
+  DrainedNodes drained_nodes_{site_, supervisor_.situation().adopted};
   Archiving archiving_;
   JobWatch job_watch_;
   StopWatch stop_watch_{order_.stop, site_.folder.root};

@@ -101,6 +101,7 @@ Batch Links::header(Link& link, Path path, bool prompt, bool wants_answer, bool 
               .keeping = self_.keeping,
               .slow_disk = slow_disk(context_.self.node),
               .disk_in_doubt = disk_in_doubt(context_.self.node),
+              .drained = context_.drained,
               .loses_packets = packet_loss_.loses_packets(),
               .stands_aside = stands_aside(),
               .saves_settled = self_.settled.saves,

@@ -188,6 +188,7 @@ void Links::receive(Batch batch) {
   context_.learn(batch.era);
   link.slow_disk = batch.slow_disk;
   link.disk_in_doubt = batch.disk_in_doubt;
+  link.drained = batch.drained;
   link.settled.saves = std::max(link.settled.saves, batch.saves_settled);
   link.settled.saves_in_doubt = std::max(link.settled.saves_in_doubt, batch.saves_in_doubt);
   link.settled.bundles = std::max(link.settled.bundles, batch.bundles_settled);

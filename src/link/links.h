@@ -104,6 +104,9 @@ class Links {
   [[nodiscard]] bool can_keep(NodeId node) const;
   [[nodiscard]] bool slow_disk(NodeId node) const;
   [[nodiscard]] bool disk_in_doubt(NodeId node) const;
+  /// As it last said. It keeps its pages until its seats have moved, and gets no new one.
+  [[nodiscard]] bool drained(NodeId node) const;
+  [[nodiscard]] bool takes_seats(NodeId node) const { return can_keep(node) && !drained(node); }
   /// Its round trips take far longer than this node's.
   [[nodiscard]] bool congested(NodeId node);
   /// How long the last batch that it echoed stood in queues, on the way there and back.
@@ -173,6 +176,7 @@ class Links {
     bool keeping = true;
     bool slow_disk = false;
     bool disk_in_doubt = false;
+    bool drained = false;
     bool loses_packets = false;
     std::uint32_t host_list = 0;
     Time able_at;  ///< When it was last able to keep.
@@ -224,6 +228,7 @@ class Links {
     bool keeping = true;
     bool slow_disk = false;
     bool disk_in_doubt = false;
+    bool drained = false;
     bool troubled = false;
     bool operator==(const News&) const = default;
   };

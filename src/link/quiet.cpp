@@ -47,6 +47,7 @@ void Links::follow_news() {
                   .keeping = self_.keeping || planted("pulse-hides-failed-disk"),
                   .slow_disk = slow_disk(self),
                   .disk_in_doubt = disk_in_doubt(self),
+                  .drained = context_.drained,
                   .troubled = context_.grace > Duration{} || packet_loss_.loses_packets() || stands_aside()};
   const bool changed = std::exchange(news_, news) != news;
   if (changed || news.troubled) pulse_tree_.strike(self);

@@ -113,6 +113,12 @@ bool Links::disk_in_doubt(NodeId node) const {
   return link != nullptr && link->disk_in_doubt;
 }
 
+bool Links::drained(NodeId node) const {
+  if (node == context_.self.node) return context_.drained;
+  const Link* link = find(node);
+  return link != nullptr && link->drained;
+}
+
 bool Links::congested(NodeId node) {
   return routes_.reported_round_trip(node) > 2 * context_.round_trip + context_.timing.hold / 4;
 }

@@ -23,6 +23,10 @@ struct Question {
   bool forget_profile = false;
   /// Also report how each rank is doing.
   bool progress = false;
+  /// Give up its seats from now on,
+  bool drain = false;
+  /// or cease to.
+  bool end_drain = false;
 };
 
 struct Reading {

@@ -13,7 +13,7 @@ import tomllib
 import unittest
 
 from jobs import HostsTest, eventually, node_pid, rank_pid, steps
-from user import FDSM, Background, cluster, run
+from user import FDSM, Background, cluster, own_subnet, run
 
 # Rank 1 takes argv[1] times as long over a step. All wait at step 40 while the file "hold" is there.
 MODEL = """
@@ -206,6 +206,48 @@ class Drain(Watched):
         self.end(*hosts)
         self.assertEqual(len(self.hosts_in_use()), 5)
         self.assert_no_step_was_made_twice(5)
+
+    def keepers(self, host):
+        where = json.loads(run(FDSM, "where", 0, "--dir", self.dir_of(host), "--json"))
+        return set(where["keepers"])
+
+    def test_three_keepers_of_a_page_are_drained_and_switched_off_together(self):
+        self.list_hosts(8)
+        hosts = [self.start_host(host, 4) for host in range(8)]
+        self.await_steps()
+        leavers = sorted(self.keepers(0))[:3]
+        stayers = [host for host in range(8) if host not in leavers]
+        run(FDSM, "cluster", "drain", "--dir", self.dir_of(stayers[0]), *leavers)
+        self.assertEqual(self.keepers(stayers[0]), set(stayers))
+        for host in leavers:
+            hosts[host].process.kill()
+        self.await_steps()
+        self.end(*(hosts[host] for host in stayers))
+        self.assert_no_step_was_made_twice(4)
+
+    def test_with_no_job_the_drains_add_up_until_too_few_hosts_would_be_left(self):
+        self.list_hosts(6)
+        self.bring_up(6)
+        drain = FDSM, "cluster", "drain", "--dir", self.dir_of(5)
+        for host in 0, 1, 2:
+            run(*drain, host)
+        self.assertGreaterEqual(self.keepers(5), {3, 4, 5})
+        self.assert_fails(1, "too few hosts", *drain, 3)
+        run(*drain, "--undo", 0)
+        run(*drain, 3)
+        self.assertGreaterEqual(self.keepers(5), {0, 4, 5})
+
+    def test_silence_is_not_taken_for_no_job(self):
+        self.list_hosts(5)
+        hosts = [self.start_host(host, 5) for host in range(5)]
+        self.await_steps()
+        login = self.folder / "login"
+        shutil.copytree(self.dir_of(0), login, ignore=shutil.ignore_patterns("node-*", "*.pid", ".*"))
+        description = login / "cluster.toml"
+        description.write_text(description.read_text().replace(self.prefix, own_subnet()))
+        self.assert_fails(1, "on one of its hosts", FDSM, "cluster", "drain", "--dir", login, 1)
+        self.assert_fails(1, "If one runs on others", FDSM, "stop", "--dir", login)
+        self.end(*hosts)
 
 
 class Throttled(Watched):
