@@ -151,9 +151,10 @@ Relief Inquiries::relief(const Inquiry& inquiry, ShardId shard) const {
   if (std::cmp_less(std::ranges::count_if(standing.view.seats, stays, &Seat::node), quorum) &&
       std::ranges::none_of(successors->second, stays))
     return Relief::impossible;
-  // Beside a keeper that is away for good, a shard never counts as mended.
-  const bool copies_are_due =
-      !standing.mended && std::ranges::all_of(standing.view.seats, works, &Seat::node);
+  const auto working = std::ranges::count_if(standing.view.seats, works, &Seat::node);
+  // A keeper that is away for good holds nothing up, but one that is catching up does.
+  const bool copies_are_due = std::ranges::count_if(standing.present, works, &Peer::node) < working ||
+                              (!standing.mended && std::cmp_equal(working, keeper_count));
   return copies_are_due || std::cmp_less(std::ranges::count_if(standing.present, serves, &Peer::node), quorum)
              ? Relief::under_way
              : Relief::complete;

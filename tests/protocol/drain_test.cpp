@@ -66,10 +66,11 @@ TEST(Drain, AllFiveKeepersHandOverAndNoSeatReturnsUntilTheDrainEnds) {
   EXPECT_EQ(story.relief(asking, leavers), Relief::under_way);
   story.drain(leavers);
   ASSERT_EQ(story.last_relief(asking, leavers), Relief::complete);
-  EXPECT_FALSE(story.wait_until([&] { return story.seats_on(leavers) != 0; }, 60s));
+  for (int look = 0; look < 30; ++look, story.wait(1s)) ASSERT_EQ(story.seats_on(leavers), 0U);
   EXPECT_TRUE(story.becomes_whole(asking));
   story.drain(leavers, false);
-  EXPECT_TRUE(story.wait_until([&] { return story.seats_on(leavers) != 0; }, 60s));
+  for (int look = 0; look < 60 && story.seats_on(leavers) == 0; ++look) story.wait(1s);
+  EXPECT_NE(story.seats_on(leavers), 0U);
   story.expect_last_writes(asking);
 }
 
@@ -121,6 +122,8 @@ void drain_drawn_hosts(std::uint64_t seed) {
   for (const NodeId node : leavers) story.destroy(node);
   story.expect_last_writes(nodes[1]);
 }
+
+TEST(Drain, ItWaitsForAKeeperThatHasJustReturned) { drain_drawn_hosts(36); }
 
 TEST(Drain, DrawnHostsHandOverThroughACrashAndThenTwoMoreMayFail) {
   const char* more = std::getenv("FDSM_HISTORIES");
