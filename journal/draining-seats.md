@@ -1,5 +1,7 @@
 # A drain moves seats
 
+Status: current.
+
 `cluster drain` moved ranks and left pages. Three drained hosts that were then switched off could be three keepers of one shard, and the run was gone: see [the report](bugs/launching/drained-hosts-take-pages.md).
 
 | option | why not |

@@ -1,5 +1,7 @@
 # When a host is lost
 
+Status: current.
+
 A launcher's lock is held through one node. Its watcher took a free lock for a lost host, unless the launcher had raised its word in the roll by that very moment. That was a race, which a healthy host lost whenever
 [a spare node died or its launcher stalled](bugs/launching/pause-taken-for-lost-host.md).
 
