@@ -128,7 +128,8 @@ void Inquiries::take_survey_answer(Inquiry& inquiry, Peer from, const msg::Stand
   if (inquiry.leaving.empty()) return;
   std::vector<NodeId>& successors = inquiry.successors[standing.shard];
   for (std::size_t seat = 0; seat < keeper_count; ++seat) {
-    if (leaves(inquiry, standing.view.seats[seat].node))
+    const NodeId node = standing.view.seats[seat].node;
+    if (leaves(inquiry, node) || std::ranges::count(standing.present, node, &Peer::node) == 0)
       std::ranges::copy(directory_.candidates(standing.shard, seat), std::back_inserter(successors));
   }
   for (const NodeId node : successors) await_word(inquiry, node);

@@ -117,7 +117,8 @@ void drain_drawn_hosts(std::uint64_t seed) {
   if (stayers >= keeper_count) {
     EXPECT_EQ(story.seats_on(leavers), 0U);
     story.destroy(nodes[0]);
-    story.destroy(nodes[2]);
+    // One that is still starting counts as failed, if no other could take its seat.
+    if (stayers > keeper_count || std::ranges::count(leavers, victim) != 0) story.destroy(nodes[2]);
   }
   for (const NodeId node : leavers) story.destroy(node);
   story.expect_last_writes(nodes[1]);
