@@ -44,6 +44,15 @@ bool has_open(int pid, int file) {
   return false;
 }
 
+/// A reader of /proc is refused the files of its own user's process in another group, but not its command.
+bool runs_node(int pid, NodeId id) {
+  using namespace std::string_literals;
+  const std::string command = read_file(fmt::format("/proc/{}/cmdline", pid)).value_or("");
+  return ::access(fmt::format("/proc/{}/cwd", pid).c_str(), F_OK) != 0 && errno == EACCES &&
+         command.find("\0node\0"s) != std::string::npos &&
+         command.find("\0--node\0"s + std::to_string(raw(id)) + '\0') != std::string::npos;
+}
+
 /// For a folder that is about to get its description. Which nodes are this host's is not known here, and
 /// each checks again for itself.
 Result<> check_some_node_durable(const ClusterFolder& folder, const ClusterConfig& config) {
@@ -184,7 +193,7 @@ int running_pid(const ClusterFolder& folder, NodeId id) {
   flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
   if (!file || ::fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return 0;
   // Lustre and others give the number that the holder has on its own host, which here is anyone's.
-  return lock.l_pid > 0 && has_open(lock.l_pid, file.get()) ? lock.l_pid : 0;
+  return lock.l_pid > 0 && (has_open(lock.l_pid, file.get()) || runs_node(lock.l_pid, id)) ? lock.l_pid : 0;
 }
 
 }  // namespace fdsm
