@@ -111,6 +111,12 @@ class Loader {
     std::vector<std::pair<std::size_t, Piece>> pieces;  ///< With the index of their part.
   };
 
+  /// Only damage is a reason to take an earlier copy.
+  static void pass_over(const Copy& copy, const Error& failure) {
+    if (!is_damage(failure)) throw std::runtime_error{copy.describe(failure)};
+    tell(copy.describe(failure));
+  }
+
   static void fall_back_to(const Copy& copy) {
     const auto connection = Connection::attach(nullptr);
     if (!connection) throw std::runtime_error{last_error()};
@@ -201,7 +207,7 @@ class Loader {
         sound = store(share->parts[part], piece);
         stored += static_cast<std::int64_t>(piece.bytes());
       }
-      if (!sound) tell(copy.describe(sound.error()));
+      if (!sound) pass_over(copy, sound.error());
       std::array<std::int64_t, 2> sums{sound ? 0 : 1, stored};
       check(fdsm_allreduce(dsm_, sums.data(), sums.size(), FDSM_INT64, FDSM_SUM));
       if (saving.valid()) saving.get();

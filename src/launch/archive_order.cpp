@@ -42,6 +42,11 @@ ArchiveFindings look_into(const ArchiveOptions& options, const job::JobRecord& f
       found.newest = std::move(copy);
       return found;
     }
+    // To go on from an earlier one would fork the job from a copy that may be sound.
+    if (!archive::is_damage(whole.error())) {
+      found.doubt = copy.describe(whole.error());
+      return found;
+    }
     found.damage.push_back(copy.describe(whole.error()));
   }
   if (!found.damage.empty())
