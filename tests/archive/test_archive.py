@@ -323,6 +323,17 @@ class Damage(ArchiveTest):
         flip(self.file_of(1))
         self.assert_refused("no copy that can be loaded", "--continue")
 
+    def test_a_copy_that_cannot_be_read_for_now_is_not_passed_over(self):
+        for step in range(2):
+            self.assert_runs(step, step + 1, "--resume", **UNFINISHED)
+        self.wipe()
+        manifest = self.file_of(2, "manifest")
+        away = manifest.rename(self.folder / "away")
+        manifest.symlink_to(manifest.name)
+        self.assert_refused("step 2 cannot be read", "--continue")
+        away.rename(manifest)
+        self.assert_runs(2, 3, "--continue")
+
     def test_a_copy_that_has_rotted_does_not_count_among_those_that_are_kept(self):
         for step in range(2):
             self.assert_runs(step, step + 1, "--resume", "--keep", 2)
@@ -512,6 +523,20 @@ class Hosts(ArchiveTest):
         for host in 1, 2, 4:
             shutil.rmtree(self.dir_of(host))
         self.assert_goes_on(step, ranks=3)
+
+    def test_three_are_wiped_and_another_is_dead(self):
+        self.list_hosts(6)
+        hosts = self.start_all(FOR_EVER, hosts=range(6))
+        hosts[0].await_line("made 2")
+        hosts[3].process.send_signal(signal.SIGUSR1)
+        self.assertEqual([host.finish()[0] for host in hosts], [75] * 6, hosts[0].output)
+        for host in 1, 2, 4:
+            shutil.rmtree(self.dir_of(host))
+        options = "--continue", "--give-up-after", "15s"
+        hosts = [self.start(self.listed()[0] + 1, *options, where=self.where(host)) for host in range(5)]
+        statuses = [host.finish()[0] for host in hosts]
+        with known_issue("archive-waits-for-dead-host"):
+            self.assertEqual(statuses, [0] * 5)
 
     def test_three_are_gone_and_the_host_file_has_others(self):
         step = self.stopped_job()

@@ -25,6 +25,8 @@ fdsm_user_test(launch.killed_starts test_local_locks.py CLASS KilledStarts PROCE
 fdsm_user_test(launch.shared_nodes test_shared_nodes.py ALSO_UNLENT)
 fdsm_user_test(launch.cores test_cores.py)
 fdsm_user_test(launch.lost_hosts test_lost_hosts.py)
+fdsm_user_test(launch.other_group test_other_group.py)
+fdsm_user_test(launch.bad_hosts test_bad_hosts.py)
 fdsm_user_test(launch.return test_return.py)
 fdsm_user_test_in_parts(4 launch.slurm test_slurm.py CLASS Slurm SANITIZED)
 fdsm_user_test(launch.slurm_ocean test_slurm.py CLASS Ocean PROCESSORS 8 SANITIZED LONG)
