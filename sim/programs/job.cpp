@@ -418,14 +418,19 @@ Task Job::checkpoint(Rank& rank, std::uint64_t step) {
   const Time copied_at = world_.now();
   // Copies are taken first, and are checked after they were last taken.
   using Asked = call::Checkpoint;
+  bool asked_for_stop = false;
   for (std::uint64_t last = 0; copier < rank_count_ && (last != Asked::check_copies || rank.result != 0);) {
     const std::uint64_t before = std::exchange(last, rank.result);
     world_.require(before == 0 ? last == Asked::take_copies
                                : last == Asked::check_copies || last == Asked::prepare_again,
                    "job: rank {} was not asked about its copies", rank.membership.rank);
+    // A stop that comes after the copies has them taken once more.
+    const bool for_stop = last == Asked::prepare_again &&
+                          rank.process.machine().engine().era().stopping == rank.membership.attempt &&
+                          !std::exchange(asked_for_stop, true);
     // Half a lease by a node's clock, which may be fast.
     const bool repeated = before == Asked::check_copies || last == Asked::prepare_again;
-    world_.require(!repeated || world_.now() - copied_at >= cluster_.settings().lease * 45 / 100,
+    world_.require(!repeated || for_stop || world_.now() - copied_at >= cluster_.settings().lease * 45 / 100,
                    "job: rank {} was asked again, though no rank or section was late", rank.membership.rank);
     co_await rank.process.sleep(random_.scaled(1ms));
     co_await insist(rank, call);
