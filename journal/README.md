@@ -170,6 +170,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 
 | decision | status |
 | --- | --- |
+| [Shelved work on relays, pulses and groups](shelved-work.md) | not in the product |
 | [The simulator, and what it found](simulator.md) | current |
 | [Testing the promises on real processes](fault-test.md) | current |
 | [What the code assumes of its surroundings](assumptions.md) | current |
