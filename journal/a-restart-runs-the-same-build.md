@@ -56,7 +56,7 @@ The file name is back, since its failure is a refusal: `same-named-programs-refu
 
 A name that the job does not know was no conflict, so a link to `model-1.1`, or a module from another folder, passed. Making every name that vanishes a conflict would end sound jobs, since MPI's modules vary by host.
 
-So a rank also lists what it has *chosen* before its restore: one digest of its executable with all that is linked to it, and each module that it has loaded by path, by its file name. A name may have many codes until all ranks have come to a restore. From then on a known name with an unknown code is a conflict.
+So a rank also lists what it has *chosen* before its restore: one digest of its executable with all that is linked to it, and each module that it has loaded, by its file name. A name may have many codes until all ranks have come to a restore. From then on a known name with an unknown code is a conflict.
 The first of these also covers linked libraries past the 192 that have entries of their own.
 
 Choices are stored among the libraries, under even names, which no digest has. So the record keeps its format, and an earlier version carries them along. The mark that they are complete comes after them, so a record that is cut short refuses nobody.

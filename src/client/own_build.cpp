@@ -168,6 +168,7 @@ void OwnBuild::look_at_loaded_objects() {
 
   const bool starts = fork_depth() == 0 && seen_.empty();
   const std::set<std::string> linked = starts ? linked_objects() : std::set<std::string>{};
+  std::vector<std::string> systems_modules;
   std::set<std::uint32_t> linked_codes;
 
   // If the record has no room for all, it gets those that somebody has built last.
@@ -195,9 +196,13 @@ void OwnBuild::look_at_loaded_objects() {
       continue;
     }
     newest_first.emplace(built, library);
-    // The program's own search may find it in another folder next time.
-    if (starts && name == path) choose(owner + file_name, library.code, path);
+    // Another search may find it next time, which gives it another name.
+    if (starts && !is_linked && !of_system) choose(owner + file_name, library.code, path);
+    if (starts && !is_linked && of_system) systems_modules.push_back(path);
   }
+  // These get the room that is left.
+  for (const std::string& path : systems_modules)
+    choose(owner + fs::path{path}.filename().string(), short_digest_of("the system's"), path);
   for (const auto& [built, library] : newest_first) own_.libraries.push_back(library);
   if (starts) note_start(program, {linked_codes.begin(), linked_codes.end()});
   if (fork_depth() == 0) look_at_numerics(owner, linked);

@@ -175,6 +175,16 @@ class OnOneHost(BuildTest):
         shutil.copytree("1.0", "moved")
         self.assert_sums([10, 10], self.job("--continue", variables=["EARLY=moved/module.so"]))
 
+    def test_or_by_another_kind_of_search(self):
+        self.build("lib/libz.so.1", 2)
+        self.build("other/libz.so.1", 100)
+        Path("early.c").write_text(LOADS_EARLY)
+        run("cc", "program.c", "early.c", *self.flags, "-o", "program")
+        self.assertEqual(self.job(event="exit 1", variables=["EARLY=other/libz.so.1"])[0], 3)
+        self.assert_refused("lib/libz.so.1", self.job("--continue", variables=["EARLY=libz.so.1"]))
+        os.unlink("lib/libz.so.1")
+        self.assert_refused("libz.so.1", self.job("--continue", variables=["EARLY=libz.so.1"]))
+
     def test_the_systems_library_does_not_stand_in_for_the_jobs_own_or_the_other_way_round(self):
         self.build("own/libz.so.1", 1, "-Wl,-soname,libz.so.1")
         Path("early.c").write_text(LOADS_EARLY)
@@ -200,6 +210,27 @@ class OnOneHost(BuildTest):
         run("cc", "first.c", *self.flags, "-o", "first")
         script = "test -e happened || ./first; exec ./program"
         self.assert_sums([10, 10], self.job(event=KILL, program=("sh", "-c", script)))
+
+    def test_a_scripts_programs_should_be_told_apart_by_their_stage(self):
+        Path("first.c").write_text(PROGRAM.replace("step < 10", "step < 2").replace('"sum', '"half'))
+        run("cc", "first.c", *self.flags, "-o", "first")
+        run("cc", "-O1", "program.c", *self.flags, "-o", "program-2")
+        os.symlink("program", "model")
+        script = "sh", "-c", "./first && exec ./model"
+        status, output = self.job(event=f"ln -sf program-2 model; {KILL}", program=script)
+        with known_issue("later-stage-may-be-any"):
+            self.assertEqual(status, 1, output)
+        script = "sh", "-c", "test -e spun && exec ./program; ./first && touch spun && exit 3"
+        self.assertEqual(self.job("--fresh", program=script)[0], 3)
+        status, output = self.job("--continue", program=script)
+        with known_issue("next-stage-refused"):
+            self.assertEqual(status, 0, output)
+
+    def test_a_script_that_a_unit_starts_again_should_not_repeat_the_users_leave(self):
+        self.assertEqual(self.job("--resume", event="exit 1", variables=["INVOCATION_ID=1"])[0], 3)
+        status, output = self.job("--resume", variables=["INVOCATION_ID=2", self.elsewhere])
+        with known_issue("units-script-repeats-resume"):
+            self.assertEqual(status, 1, output)
 
     def test_a_linked_library_counts_however_many_there_are(self):
         self.build("lib/lib0.so", 1)

@@ -139,6 +139,11 @@ class OnOneHost(InputTest):
         self.assertEqual(unit("file.write(b'x')")[0], 3)
         self.assert_finishes(unit("file.write(b'x')"))
 
+    def test_its_own_output_stays_so_although_a_restart_has_only_looked_at_it(self):
+        again = "first or Path('again').exists() or (Path('again').touch(), os.kill(os.getpid(), 9))"
+        write = "file = open('file', 'r+b', 0) if step in (1, 4) else file; file.write(b'x')"
+        self.assert_finishes(self.job(f"open('file', 'r+').close(); {again}", write))
+
     def test_but_it_may_write_such_a_file_after_it_has_closed_it(self):
         for keep, write in (
             ("twin = os.dup(file.fileno())", "os.write(twin, b'x')"),

@@ -241,7 +241,7 @@ class Elsewhere(HostsTest):
             note.rmdir()
         self.stop(tasks)
         self.stop_file.touch()
-        self.assert_refused(self.step([4, 5, 6], "--continue", JOB_ID="8"), "would start over here")
+        self.assert_refused(self.step([4, 5, 6], RESTART_COUNT="1"), "would start over here")
 
     def test_but_a_job_goes_on_if_only_one_disk_was(self) -> None:
         self.list_hosts(5)
