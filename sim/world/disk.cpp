@@ -82,8 +82,11 @@ void FakeDisk::make_room() {
 
 void FakeDisk::load(std::uint64_t token, Handle handle) {
   if (!world_.require(live_.contains(handle), "contract: loaded a handle that names nothing")) return;
-  machine_.later(world_.random.up_to(latency), [this, token, rotten = rotten_.contains(handle),
-                                                body = std::get<Put>(log_[raw(handle) - 1]).body] {
+  ++loads;
+  if (time_a_load != Duration{}) busy_until_ = std::max(busy_until_, world_.now()) + time_a_load;
+  const Duration wait = time_a_load != Duration{} ? busy_until_ - world_.now() : world_.random.up_to(latency);
+  machine_.later(wait, [this, token, rotten = rotten_.contains(handle),
+                        body = std::get<Put>(log_[raw(handle) - 1]).body] {
     when_there_is_room([this, token, rotten, body] {
       machine_.input().loaded(token, failed_ || rotten ? std::nullopt : std::optional{body});
     });

@@ -88,6 +88,8 @@ class FakeDisk final : public Disk {
   [[nodiscard]] bool in_doubt() const override { return doubted; }
 
   Duration latency = 200us;
+  Duration time_a_load{};   ///< If it has one, loads stand in a queue, with the commits.
+  std::uint64_t loads = 0;  ///< How many it has been asked for.
   bool doubted = false;
 
  private:

@@ -8,6 +8,7 @@ namespace {
 /// Heartbeats wait behind those on a network. On one machine, more keep all the keepers' disks busy.
 constexpr std::size_t most_coming = 1024;
 constexpr std::size_t most_coming_nearby = 8192;
+constexpr std::size_t least_coming = 128;
 constexpr std::size_t reloads_per_turn = 256;
 /// Then the ranks' pages do not lie in runs, or were never written.
 constexpr int most_adoptions_in_vain = 16;
@@ -28,8 +29,16 @@ std::uint64_t Reloader::room() const {
   return limit - std::min(limit, context_.counters.resident_pages + coming_.size());
 }
 
-bool Reloader::full() const {
-  return coming_.size() + reloads_per_turn > (context_.one_machine() ? most_coming_nearby : most_coming);
+std::size_t Reloader::lump() const { return std::min(reloads_per_turn, window_ / 2); }
+
+bool Reloader::full() const { return coming_.size() + lump() > window_; }
+
+// Faults, commits and heartbeats stand behind these loads, on disks and links of any speed. So the window is
+// what can be served in the time for which nobody is missed.
+void Reloader::note_arrival(const Coming& coming) {
+  const std::size_t widest = context_.one_machine() ? most_coming_nearby : most_coming;
+  const bool prompt = context_.now - coming.since < context_.timing.resend || planted("reload-keeps-no-pace");
+  window_ = std::clamp(prompt ? window_ + 1 : window_ - 1, least_coming, widest);
 }
 
 void Reloader::begin(std::span<const NodeId> nodes) {
@@ -247,20 +256,21 @@ void Reloader::go_on_loading() {
     const Page* page = table_.peek(id);
     return page != nullptr && page->role() == Role::owner && !page->resident();
   };
-  const auto awaited = [&](PageId id) {
-    const Page* page = table_.peek(id);
+  const auto awaited = [&](const Coming& coming) {
+    const Page* page = table_.peek(coming.page);
     return page != nullptr && page->activity && page->activity->demand.read;
   };
-  while (!coming_.empty() && !awaited(coming_.front())) coming_.pop_front();
+  const auto arrived = [&](const Coming& coming) { return !awaited(coming) && (note_arrival(coming), true); };
+  while (!coming_.empty() && arrived(coming_.front())) coming_.pop_front();
   // A page whose first keeper lacked it must not hold up the rest.
-  if (full() && !context_.one_machine()) std::erase_if(coming_, std::not_fn(awaited));
+  if (full() && !context_.one_machine()) std::erase_if(coming_, arrived);
   // In lumps, which are read from the disk and installed as runs.
   if (expected_.empty() || full()) return;
   std::deque<PageId>& pages = expected_.begin()->second;
-  for (std::uint64_t left = std::min<std::uint64_t>(reloads_per_turn, room()); left > 0 && !pages.empty();
+  for (std::uint64_t left = std::min<std::uint64_t>(lump(), room()); left > 0 && !pages.empty();
        pages.pop_front()) {
     if (!lacks(pages.front())) continue;
-    Page& page = table_[coming_.emplace_back(pages.front())];
+    Page& page = table_[coming_.emplace_back(pages.front(), context_.now).page];
     page.demand().read = true;
     // Each array's first stores would fault, and have the next array's strips fetched as a guess.
     const std::uint64_t unsaved = context_.counters.dirty_pages + context_.counters.debts + coming_.size();

@@ -67,6 +67,11 @@ class Reloader {
     VersionRun longest;  ///< Of those that were granted. It lies in a tile that has moved here.
   };
 
+  struct Coming {
+    PageId page{};
+    Time since{};
+  };
+
   struct Attempt {
     std::vector<std::uint32_t> ranks;  ///< This node's.
     std::uint64_t share = 0;           ///< Of the block, for one rank.
@@ -92,7 +97,9 @@ class Reloader {
   void adopt_from(PageId id);
   void go_on_adopting();
   void go_on_loading();
+  [[nodiscard]] std::size_t lump() const;
   [[nodiscard]] bool full() const;
+  void note_arrival(const Coming& coming);
   /// How many more pages may come in without being needed.
   [[nodiscard]] std::uint64_t room() const;
 
@@ -103,7 +110,8 @@ class Reloader {
   PageTable& table_;
   Router& router_;
   std::map<ShardId, std::deque<PageId>> expected_;
-  std::deque<PageId> coming_;
+  std::deque<Coming> coming_;
+  std::size_t window_ = 512;  ///< How many may be.
   std::optional<Adoption> adoption_;
   std::vector<Adoption> interrupted_;  ///< Of pages that resets took back before they were loaded.
   std::optional<Claims> claims_;

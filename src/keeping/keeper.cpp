@@ -480,7 +480,9 @@ void Keeper::on(Peer from, const msg::Fetch& fetch) {
   const KeptShard* kept = find(context_.layout.shard_of(fetch.page));
   const Shelf::Kept* version = kept != nullptr ? kept->shelf.find(fetch.page, fetch.version) : nullptr;
   if (keeping_ && version != nullptr && version->handle != Handle{}) {
-    loads_.emplace(next_token_, std::pair(from.node, fetch));
+    const Load load{{fetch.page, fetch.version}, from.node, fetch.to_mend};
+    if (!awaited_.insert(load).second && !planted("equal-fetches-read-twice")) return;
+    loads_.emplace(next_token_, load);
     return context_.ports.disk.load(next_token_++, version->handle);
   }
   const bool superseded =
@@ -493,11 +495,12 @@ void Keeper::on(Peer from, const msg::Fetch& fetch) {
 void Keeper::loaded(std::uint64_t token, std::optional<Body> body) {
   const auto load = loads_.extract(token);
   if (!load) return;
-  const auto& [node, fetch] = load.mapped();
-  if (!planted("unreadable-version-claimed")) note_load({fetch.page, fetch.version}, body.has_value());
+  awaited_.erase(load.mapped());
+  const auto& [subject, asker, to_mend] = load.mapped();
+  if (!planted("unreadable-version-claimed")) note_load(subject, body.has_value());
   const auto kind = body ? msg::Fetched::Kind::found : msg::Fetched::Kind::absent;
-  links_.post(node,
-              msg::Fetched{fetch.page, fetch.version, fetch.to_mend, kind, std::move(body).value_or(Body{})});
+  links_.post(asker,
+              msg::Fetched{subject.page, subject.version, to_mend, kind, std::move(body).value_or(Body{})});
 }
 
 std::optional<Version> Keeper::first_version(PageId page, Generation generation) const {

@@ -5,6 +5,7 @@
 #include <boost/container/flat_set.hpp>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "keeping/bars.h"
 #include "keeping/directory.h"
@@ -171,6 +172,12 @@ class Keeper {
     std::uint64_t number = 0;
     VersionRun versions;
   };
+  struct Load {
+    PageVersion subject;
+    NodeId asker{};
+    bool to_mend = false;
+    auto operator<=>(const Load&) const = default;
+  };
 
   KeptShard& shard(ShardId id);
   void follow_view(ShardId id);
@@ -239,7 +246,8 @@ class Keeper {
   Era stored_era_;  ///< Versions are dropped only by this one.
   std::uint32_t storing_attempt_ = 0;
   std::uint64_t attempt_ticket_ = 0;
-  std::map<std::uint64_t, std::pair<NodeId, msg::Fetch>> loads_;
+  std::map<std::uint64_t, Load> loads_;
+  std::set<Load> awaited_;  ///< A repeat of one of these shares its read and its answer.
   std::uint64_t next_token_ = 1;
 };
 

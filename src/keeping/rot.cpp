@@ -35,6 +35,7 @@ void Keeper::disk_spoilt(const Spoilt& spoilt) {
     sync_due_ = context_.now;
   }
   if (spoilt.versions.empty()) return;
+  awaited_.clear();  // Those may have been read before the damage.
   // A handle may have been given to another version meanwhile, so each is put to the test.
   const boost::container::flat_set<Handle> suspects(spoilt.versions.begin(), spoilt.versions.end());
   for (const auto& [id, kept] : shards_) {

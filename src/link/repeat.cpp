@@ -1,0 +1,33 @@
+#include "link/repeat.h"
+
+#include "core/planted.h"
+
+namespace fdsm {
+namespace {
+
+/// After each pause in which the peer has answered nothing.
+constexpr std::size_t repeats_on_trial = 4;
+
+}  // namespace
+
+void Repeat::answered() {
+  quiet_since_ = context_->now;
+  pause_ = least_;
+  allowed_ = 0;
+}
+
+bool Repeat::due(Time sent_at, bool passed) {
+  const Time now = context_->now;
+  if (now - sent_at < least_) return false;
+  if (passed || sent_at < reached_ || planted("repeated-by-the-clock")) return true;
+  if (allowed_ == 0 || sent_at >= quiet_since_) {
+    if (now - std::max(quiet_since_, sent_at) < pause_) return false;
+    quiet_since_ = now;
+    pause_ = std::max(least_, std::min({2 * pause_, 8 * least_, context_->timing.lease * 2 / 3}));
+    allowed_ = std::max(allowed_, repeats_on_trial);
+  }
+  --allowed_;
+  return true;
+}
+
+}  // namespace fdsm
