@@ -8,6 +8,7 @@
 #include <charconv>
 #include <map>
 
+#include "config/memory_budget.h"
 #include "core/layout.h"
 #include "system/load.h"
 #include "system/text.h"
@@ -27,7 +28,7 @@ const std::string& domain_of(const HostConfig& host) {
 std::uint64_t default_memory_limit(const ClusterConfig& config, NodeId self) {
   const auto neighbours =
       std::ranges::count(config.hosts, config.hosts[raw(self)].address, &HostConfig::address);
-  return std::max(usable_memory() / 2 / static_cast<std::uint64_t>(neighbours), 16 * least_memory_limit);
+  return memory_for_pages(usable_memory() / static_cast<std::uint64_t>(neighbours));
 }
 
 std::optional<Flaw> flaw_in_hosts(const ClusterConfig& config) {
