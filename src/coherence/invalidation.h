@@ -48,6 +48,7 @@ class Invalidation {
     std::uint8_t seats = 0;
     Time began = never;
     Time asked_at{};
+    Reminders reminders;
     bool released = false;  ///< As in msg::Evicted, from any keeper.
     std::uint32_t attempt = 0;
   };

@@ -142,12 +142,18 @@ bool Meetings::hear_from(Peer from, std::uint32_t attempt) {
   return true;
 }
 
-void Meetings::tell(Series& series, std::size_t round) {
+bool Meetings::may_remind(Series& series, NodeId node) {
+  return series.reminders.admit(context_, links_, node, context_.timing.resend);
+}
+
+void Meetings::tell(Series& series, std::size_t round, bool again) {
   series.reported_at = context_.now;
-  for (const NodeId node : series.course->rounds[round].targets)
+  for (const NodeId node : series.course->rounds[round].targets) {
+    if (again && !may_remind(series, node)) continue;
     links_.post(node,
                 msg::Arrive{attempt_, series.lane, series.reached,
                             planted("reminder-says-too-much") ? series.told.back() : series.told[round]});
+  }
 }
 
 void Meetings::pass(Series& series, Tally whole) {
@@ -209,11 +215,11 @@ void Meetings::remind(Series& series) {
   const bool due = context_.now - series.reported_at >= context_.lease_over(6);
   for (std::size_t round = 0; round < series.told.size(); ++round) {
     for (const NodeId node : course.rounds[round].targets) links_.keep_in_touch(node);
-    if (due) tell(series, round);
+    if (due) tell(series, round, true);
   }
   for (const NodeId node : latest.sources) {
     links_.keep_in_touch(node);
-    if (due && std::ranges::count(latest.targets, node) == 0)
+    if (due && std::ranges::count(latest.targets, node) == 0 && may_remind(series, node))
       links_.post(node, msg::Arrive{attempt_, series.lane, series.reached, series.told.back()});
   }
 }

@@ -9,7 +9,7 @@
 #include "collective/course.h"
 #include "collective/shape_trials.h"
 #include "core/calls.h"
-#include "link/links.h"
+#include "link/repeat.h"
 
 namespace fdsm {
 
@@ -56,6 +56,7 @@ class Meetings {
     std::uint64_t reached = 0;
     std::uint64_t passed = 0;
     Time reported_at{};
+    Reminders reminders{};
     const Course* course = nullptr;  ///< Of the meeting that it has reached.
     Tally ours;                      ///< All that it knows so far.
     std::vector<Tally> told;         ///< In each round that it has begun.
@@ -79,7 +80,8 @@ class Meetings {
   void ask_strangers(Series& series);
   /// False if the sender has restarted during that attempt, which ends it.
   [[nodiscard]] bool hear_from(Peer from, std::uint32_t attempt);
-  void tell(Series& series, std::size_t round);
+  void tell(Series& series, std::size_t round, bool again = false);
+  [[nodiscard]] bool may_remind(Series& series, NodeId node);
   void remind(Series& series);
   void pass(Series& series, Tally whole);
 

@@ -35,7 +35,7 @@ bool Absentees::settle() {
     if (now - absentee.asked < timing.tick) continue;
     absentee.asked = now;
     links_.keep_in_touch(peer.node);
-    links_.post(peer.node, leave_);
+    if (reminders_.admit(context_, links_, peer.node, timing.tick)) links_.post(peer.node, leave_);
   }
   return settled;
 }

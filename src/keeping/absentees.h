@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "link/links.h"
+#include "link/repeat.h"
 
 namespace fdsm {
 
@@ -33,6 +33,7 @@ class Absentees {
   Links& links_;
   const msg::Leave leave_;
   std::map<Peer, Absentee> absentees_;
+  Reminders reminders_;
 };
 
 }  // namespace fdsm

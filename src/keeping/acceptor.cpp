@@ -90,6 +90,7 @@ void Keeper::on(Peer from, const msg::Recall& recall) {
       kept.vouched_for = recall.view.seats;
     }
     kept.gathering = recall.gathers;
+    kept.vacates = {};
     kept.next_vacate =
         context_.now +
         (recall.gathers && from != context_.self ? context_.timing.takeover + context_.grace : Duration{});
@@ -129,7 +130,7 @@ void Keeper::drain(ShardId id, KeptShard& kept) {
     if (planted("renewed-past-a-recall") && !remind) continue;
     drained = false;
     expects_more = expects_more || !links_.fading(tenant);
-    if (remind)
+    if (remind && kept.vacates.admit(context_, links_, tenant.node, context_.timing.resend))
       links_.post(tenant.node,
                   msg::Vacate{id, kept.served, {tenant, registration.number}, gathers, restores, awaited});
     if (too_slow(tenant.node)) links_.close_session(tenant, registration.session);

@@ -11,7 +11,7 @@
 #include "keeping/directory.h"
 #include "keeping/shelf.h"
 #include "keeping/subscribers.h"
-#include "link/links.h"
+#include "link/repeat.h"
 #include "packing/packer.h"
 
 namespace fdsm {
@@ -56,6 +56,7 @@ struct KeptShard {
   Time promised_at{};
   Time recall_heard_at{};
   Time next_vacate{};
+  Reminders vacates;
   bool gathering = false;  ///< The steward has yet to pass on the last releases.
   Time saved_at{};
   Time postponed_at{};   ///< A tenant last said that the shard waits for its turn.

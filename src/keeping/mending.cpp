@@ -38,6 +38,11 @@ Duration Mending::patience(const Active& active) const {
   return std::clamp(3 * usual_wait_, least, 4 * context_.settings.lease) + context_.grace;
 }
 
+bool Mending::lacks_source(const Active& active) const {
+  const std::size_t seat = active.source % keeper_count;
+  return (active.holders >> seat & 1U) == 0 || !links_.can_keep(seats_[seat].node);
+}
+
 // Those that may never be found go last, or they could fill the window for ever.
 void Mending::add(const Chosen& chosen) {
   if (chosen.holders == 0) return waiting_.push_back(chosen);
@@ -66,6 +71,7 @@ void Mending::advance(std::uint8_t targets, std::size_t shares) {
     checked_at_ = context_.now;
     for (auto& [subject, active] : active_) {
       if (context_.now - active.asked_at < patience(active)) continue;
+      if (!repeat_.due(active.asked_at, lacks_source(active))) continue;
       ++active.source;
       active.late = true;
       fetch(subject, active);
@@ -142,6 +148,8 @@ void Mending::on(Peer from, const msg::Mended& mended) {
   entry->second.holders |= static_cast<std::uint8_t>(1U << *seat);
   if (copies_on(entry->second.holders & entry->second.counted) < quorum) return;
   ++context_.counters.pages_mended;
+  repeat_.answered();
+  repeat_.reached(entry->second.asked_at);
   usual_wait_ += (context_.now - entry->second.began - usual_wait_) / 16;
   finish(entry);
 }

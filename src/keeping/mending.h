@@ -5,7 +5,7 @@
 #include <map>
 
 #include "keeping/choice.h"
-#include "link/links.h"
+#include "link/repeat.h"
 
 namespace fdsm {
 
@@ -51,6 +51,7 @@ class Mending {
   [[nodiscard]] std::uint8_t counted(const Chosen& chosen) const;
   [[nodiscard]] std::size_t window() const;
   [[nodiscard]] Duration patience(const Active& active) const;
+  [[nodiscard]] bool lacks_source(const Active& active) const;
   void fetch(const PageVersion& subject, Active& active);
   void finish(std::map<PageVersion, Active>::iterator entry);
 
@@ -59,6 +60,7 @@ class Mending {
   Generation generation_;
   Seats seats_;
   Pace pace_;
+  Repeat repeat_{context_, context_.timing.reply};
   Duration usual_wait_{};  ///< For one copy.
   std::uint8_t targets_ = 0;
   std::uint8_t discounted_ = 0;

@@ -228,7 +228,8 @@ void Tenancies::ask(ShardId shard, Tenancy& tenancy, bool everyone) {
     const NodeId keeper = tenancy.view.seats[seat].node;
     links_.keep_leased(keeper);
     const bool silent = links_.silent(links_.peer(keeper));
-    if (!satisfied(tenancy, seat) && (everyone || !silent) && !links_.stands_aside())
+    if (satisfied(tenancy, seat) || links_.stands_aside()) continue;
+    if (everyone || (!silent && tenancy.reminders.admit(context_, links_, keeper, context_.timing.reply)))
       ask_keeper(shard, tenancy, keeper);
   }
   finder_.seek(shard);

@@ -10,7 +10,7 @@
 #include "keeping/recall_line.h"
 #include "keeping/seating.h"
 #include "keeping/subscriptions.h"
-#include "link/links.h"
+#include "link/repeat.h"
 
 namespace fdsm {
 
@@ -45,6 +45,7 @@ struct Tenancy {
   Time began{};
   Time active_since{};
   Time asked_at{};
+  Reminders reminders{};
   Time used_at{};
   Time recalled_at = never;
   std::optional<NodeId> gatherer;  ///< The one keeper to tell of its release.

@@ -30,4 +30,14 @@ bool Repeat::due(Time sent_at, bool passed) {
   return true;
 }
 
+bool Reminders::admit(const Context& context, const Links& links, NodeId peer, Duration period) {
+  const bool prompt = links.grace(peer) == Duration{} && !links.silent(links.peer(peer));
+  if (prompt || peer == context.self.node || planted("reminded-by-the-clock")) return late_.erase(peer), true;
+  Late& late = late_.try_emplace(peer, Late{{context, period}, context.now}).first->second;
+  if (links.answered_since(peer, late.sent_at + Duration{1})) late = {{context, period}, context.now};
+  if (late.sent_at != context.now && !late.repeat.due(late.sent_at)) return false;
+  late.sent_at = context.now;
+  return true;
+}
+
 }  // namespace fdsm

@@ -2,7 +2,9 @@
 // give the most work to whoever is slowest. So this goes by the peer's progress, and backs off.
 #pragma once
 
-#include "core/context.h"
+#include <boost/container/flat_map.hpp>
+
+#include "link/links.h"
 
 namespace fdsm {
 
@@ -30,6 +32,21 @@ class Repeat {
   Time quiet_since_{};  ///< Its last answer, or the end of the last pause.
   Time reached_{};
   std::size_t allowed_ = 0;  ///< Of those that were sent before that.
+};
+
+/// For a word that goes to several peers in each period, until they have acted on it.
+class Reminders {
+ public:
+  /// Whether it should go to that peer in this period. One that is overloaded or silent gets it only if it
+  /// has echoed a batch since the last, or after a longer pause each time.
+  [[nodiscard]] bool admit(const Context& context, const Links& links, NodeId peer, Duration period);
+
+ private:
+  struct Late {
+    Repeat repeat;
+    Time sent_at{};
+  };
+  boost::container::flat_map<NodeId, Late> late_;
 };
 
 }  // namespace fdsm

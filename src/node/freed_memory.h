@@ -12,9 +12,9 @@
 
 namespace fdsm {
 
-/// Gives the system back what the heap has freed. Copies of pages lie in the heap, and pages in shared memory,
-/// so a copy that is dropped makes no room for a page until then. While the node is within its limit, freed
-/// memory stays for the next copies.
+/// Gives the system back what the heap has freed. Copies of pages lie in the heap, and pages in shared
+/// memory, so a copy that is dropped makes no room for a page until then. While the node is within its limit,
+/// freed memory stays for the next copies.
 class FreedMemory {
  public:
   /// So much may stay in any case.
