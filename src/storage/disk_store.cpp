@@ -41,6 +41,9 @@ constexpr std::size_t loads_at_once = 256;
 constexpr std::size_t kept_spares = 2;
 /// That is 5.6 GiB an hour, and hardly delays a commit.
 constexpr std::size_t scrubs_a_period = 8;
+/// While pages are being loaded, each search for damage is followed by a rest so many times as long. The
+/// slower the disk, and the more keepers share it, the less they then read.
+constexpr int rest_among_loads = 40;
 /// A log that is hardly used is spared the ring's megabyte.
 constexpr std::uint64_t commits_before_ring = 128;
 /// One hole can take both the ring and its frames, so their sketches go to the other file this soon.
@@ -190,7 +193,7 @@ class DiskThread {
                  if (queue_.empty()) resume();
                  idle_ = true;
                  if (!untidy_)
-                   wake_.wait_until(lock, stop, std::min({next_trim_, outline_due_, names_due_}),
+                   wake_.wait_until(lock, stop, std::min({next_trim_, outline_due_, names_due_, search_due_}),
                                     [this] { return !queue_.empty(); });
                  idle_ = false;
                });
@@ -211,6 +214,7 @@ class DiskThread {
       announce();
     }
     for (std::vector<Completions::Load> loads; !(loads = catalogue_.load(loads_at_once)).empty();) {
+      loading_until_ = Clock::now() + limits_.chore_period;
       const std::scoped_lock lock(mutex_);
       ++steps_;
       move_onto(done_.loads, loads);
@@ -257,10 +261,8 @@ class DiskThread {
       untidy_ = filling_outline_ = checking_ = true;
     }
     filling_outline_ = filling_outline_ && log.fill_outline();
-    checking_ = checking_ && (backlog_ != 0 || log.check_one());
     if (surplus_ > 0) surplus_ = log.trim(1) == 1 ? surplus_ - 1 : 0;
-    if (scrubs_left_ > 0 || log.any_in_doubt()) catalogue_.scrub_one();
-    if (scrubs_left_ > 0) --scrubs_left_;
+    search_for_damage();
     if (log.news_of_damage()) doubt_.note_damage(log);
     if (chores) doubt_.review(log);
     in_doubt_ = doubt_.lasts();
@@ -268,7 +270,22 @@ class DiskThread {
         (chores && !log.lost().empty()))
       mend();
     untidy_ =
-        untidy_ || surplus_ > 0 || scrubs_left_ > 0 || filling_outline_ || checking_ || log.any_in_doubt();
+        untidy_ || surplus_ > 0 || filling_outline_ || search_due_ <= Clock::now() || log.any_in_doubt();
+  }
+
+  void search_for_damage() {
+    Log& log = catalogue_.log();
+    const Clock::time_point began = Clock::now();
+    if (began >= std::min(rested_at_, loading_until_)) {
+      checking_ = checking_ && (backlog_ != 0 || log.check_one());
+      if (scrubs_left_ > 0 || log.any_in_doubt()) catalogue_.scrub_one();
+      if (scrubs_left_ > 0) --scrubs_left_;
+      rested_at_ = began + rest_among_loads * (Clock::now() - began);
+    } else if (log.any_in_doubt()) {
+      catalogue_.scrub_one();
+    }
+    search_due_ =
+        checking_ || scrubs_left_ > 0 ? std::min(rested_at_, loading_until_) : Clock::time_point::max();
   }
 
   void mend() {
@@ -335,6 +352,9 @@ class DiskThread {
   Clock::time_point next_trim_;
   Clock::time_point outline_due_ = Clock::time_point::max();
   Clock::time_point names_due_;
+  Clock::time_point search_due_ = Clock::time_point::max();
+  Clock::time_point rested_at_;
+  Clock::time_point loading_until_;
   std::size_t scrubs_left_ = 0;
   Doubt doubt_;
   bool filling_outline_ = false;

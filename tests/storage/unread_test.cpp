@@ -1,4 +1,6 @@
 // A start after a kill reads only the log's tail. Damage to the rest costs no more than at any other start.
+#include <thread>
+
 #include "samples.h"
 #include "simulated_disk.h"
 #include "storage/disk_store.h"
@@ -80,6 +82,32 @@ TEST_F(Unread, AStoreThatNobodyReadsChecksThem) {
       start_disk_store(catalogue(), {.chore_period = std::chrono::milliseconds{10}}, Broken::find_later)
           .store;
   EXPECT_EQ(next_completions(*store).spoilt.value_or(Spoilt{}).versions.size(), segment / (page_size + 57));
+}
+
+// The check may read twice in each rest, however long the loads take. A gap between two loads can rightly end
+// a rest, so no stretch with one counts.
+TEST_F(Unread, TheirCheckYieldsToLoadsOnASlowDisk) {
+  using Clock = std::chrono::steady_clock;
+  constexpr std::chrono::milliseconds read_time{20};
+  constexpr std::chrono::milliseconds period{500};
+  constexpr std::int64_t stretch = 30;
+  std::atomic<std::int64_t> reads = 0;
+  folder.log.before = [&](SimulatedDisk::Call call) {
+    if (call == SimulatedDisk::Call::read) ++reads, std::this_thread::sleep_for(read_time);
+  };
+  const auto store = start_disk_store(catalogue(), {.chore_period = period}, Broken::find_later).store;
+  Clock::time_point began = Clock::now();
+  while (Clock::now() - began <= period) ASSERT_TRUE(load(*store, Handle{1}));
+  std::int64_t before = 0;
+  Clock::time_point last{};
+  for (std::int64_t loads = 0; loads < stretch; ++loads) {
+    ASSERT_TRUE(load(*store, Handle{1}));
+    if (Clock::now() - std::exchange(last, Clock::now()) < period / 2) continue;
+    loads = -1;
+    before = reads;
+    began = last;
+  }
+  EXPECT_LE(reads - before - stretch, 2 * (2 + (Clock::now() - began) / (40 * read_time)));
 }
 
 // A keeper passes over a report while its disk is full or slow, and one that it has not taken is replaced.
