@@ -53,31 +53,36 @@ void Loader::ask_next(PageId page, Loading& loading) {
   ask(page, loading);
 }
 
-// Only versions that were found count, since a refusal overtakes what waits for the disk.
-void Loader::note_progress(NodeId keeper, const Loading& loading, bool asked_last) {
+// Only versions that were found count, since a refusal overtakes what waits for the disk. An answer that may
+// be to either of two questions does not show where its keeper's queue stands, but that repeats are of use.
+void Loader::note_progress(const Seats& seats, NodeId keeper, const Loading& loading) {
+  const bool asked_last = keeper == seats[loading.seat].node;
+  const bool in_order = !asked_last || !loading.asked_twice;
   Line& own = line(keeper);
-  own.repeat.answered();
   own.bypasses = 0;
-  if (asked_last && !loading.asked_twice) own.repeat.reached(loading.asked_at);
-  if (!loading.late || loading.late == keeper) return;
-  Line& late = line(*loading.late);
-  late.repeat.bypassed();
-  if (++late.bypasses >= bypasses_that_shun)
-    late.shunned_until = context_.now + leases_shunned * context_.timing.lease;
+  if (in_order) own.repeat.answered();
+  if (in_order && asked_last) own.repeat.reached(loading.asked_at);
+  for (std::size_t seat = 0; seat < keeper_count; ++seat) {
+    if ((loading.late >> seat & 1U) == 0 || (seats[seat].node == keeper && in_order)) continue;
+    Line& late = line(seats[seat].node);
+    late.repeat.bypassed();
+    if (++late.bypasses >= bypasses_that_shun)
+      late.shunned_until = context_.now + leases_shunned * context_.timing.lease;
+  }
 }
 
 void Loader::on(Peer from, msg::Fetched fetched) {
   const auto entry = loads_.find(fetched.page);
   if (entry == loads_.end() || entry->second.version != fetched.version) return;
   Loading& loading = entry->second;
-  const bool asked_last = from.node == view(fetched.page).seats[loading.seat].node;
+  const Seats& seats = view(fetched.page).seats;
   if (fetched.kind == msg::Fetched::Kind::found) {
-    note_progress(from.node, loading, asked_last);
+    note_progress(seats, from.node, loading);
     const auto done = std::move(loading.done);
     loads_.erase(entry);
     return done(std::move(fetched.body));
   }
-  if (!asked_last) return;
+  if (from.node != seats[loading.seat].node) return;
   // After a whole round of refusals the timer takes over: the page waits, and never reads as something else.
   loading.refused = loading.tries > keeper_count;
   if (!loading.refused) ask_next(fetched.page, loading);
@@ -97,7 +102,8 @@ void Loader::repeat() {
       if (entry == loads_.end() || entry->second.question != question) continue;
       Loading& loading = entry->second;
       if (!line.repeat.due(loading.asked_at, loading.refused || has_better(page, keeper))) break;
-      if (!std::exchange(loading.refused, false)) loading.late = keeper;
+      if (!std::exchange(loading.refused, false))
+        loading.late |= static_cast<std::uint8_t>(1U << loading.seat);
       loading.tries = 0;
       ask_next(page, loading);
     }

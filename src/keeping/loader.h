@@ -31,10 +31,10 @@ class Loader {
     std::size_t tries = 0;
     std::uint64_t question = 0;  ///< The number of its last.
     Time asked_at{};
-    std::uint8_t asked = 0;        ///< The seats,
-    bool asked_twice = false;      ///< and whether the present one's answer may be to an earlier question.
-    bool refused = false;          ///< By each keeper in turn.
-    std::optional<NodeId> late{};  ///< The last keeper that it has been taken from.
+    std::uint8_t asked = 0;    ///< The seats,
+    bool asked_twice = false;  ///< and whether the present one's answer may be to an earlier question.
+    bool refused = false;      ///< By each keeper in turn.
+    std::uint8_t late = 0;     ///< The seats that it has been taken from.
   };
   struct Line {
     Repeat repeat;
@@ -49,7 +49,7 @@ class Loader {
   [[nodiscard]] bool has_better(PageId page, NodeId keeper) const;
   void ask(PageId page, Loading& loading);
   void ask_next(PageId page, Loading& loading);
-  void note_progress(NodeId keeper, const Loading& loading, bool asked_last);
+  void note_progress(const Seats& seats, NodeId keeper, const Loading& loading);
 
   Context& context_;
   Links& links_;

@@ -16,6 +16,11 @@ void Repeat::answered() {
   allowed_ = 0;
 }
 
+void Repeat::bypassed() {
+  pause_ = least_;
+  allowed_ += 2;
+}
+
 bool Repeat::due(Time sent_at, bool passed) {
   const Time now = context_->now;
   if (now - sent_at < least_) return false;

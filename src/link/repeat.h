@@ -18,8 +18,8 @@ class Repeat {
   void answered();
   /// That one was sent then, so any older one is lost.
   void reached(Time sent_at) { reached_ = sent_at; }
-  /// Another peer has answered one in its place. Until it answers itself, that lets two more be repeated.
-  void bypassed() { allowed_ += 2; }
+  /// A repeat has been answered in its place. Until it answers itself, that lets two more be repeated.
+  void bypassed();
 
   /// Whether to repeat the oldest unanswered one, which was sent then. `passed` says that it stands in no
   /// queue, as when the peer has echoed a later batch.

@@ -7,7 +7,7 @@ namespace {
 /// The first rank's host has an unsaved store. It is then cut off, and its job waits for it.
 class Reminding : public testing::Test {
  protected:
-  static constexpr Timing timing{Story::lease};
+  static constexpr Duration lease = Story::lease;
 
   void SetUp() override {
     ASSERT_EQ(story.resume(), 0U);
@@ -18,12 +18,12 @@ class Reminding : public testing::Test {
   std::size_t most_offered() {
     std::map<NodeId, std::set<Time>> offered;
     const NodeId away = story.node_of(0);
-    const Time from_then = story.now() + timing.lease;
+    const Time from_then = story.now() + lease;
     story.lose([&](NodeId from, NodeId to, const Batch& batch) {
       if (to == away && story.now() >= from_then && carries<Kind>(batch)) offered[from].insert(story.now());
       return from != to && (from == away || to == away);
     });
-    story.wait(3 * timing.lease);
+    story.wait(3 * lease);
     story.lose_nothing();
     std::size_t most = 0;
     for (const auto& [from, times] : offered) most = std::max(most, times.size());
@@ -45,9 +45,9 @@ TEST_F(Reminding, ARecallBacksOffFromASilentTenant) {
   Machine& keeper = story.host(story.keepers()[story.keepers()[0] == story.view().steward.node ? 1 : 0]);
   keeper.crash();
   keeper.start();
-  story.wait(timing.lease * 3 / 4);
+  story.wait(lease * 3 / 4);
   EXPECT_LE(most_offered<msg::Vacate>(), 4U);
-  EXPECT_TRUE(story.all_call(story.ranks, checkpoint(1), 4 * timing.lease));
+  EXPECT_TRUE(story.all_call(story.ranks, checkpoint(1), 4 * lease));
 }
 
 }  // namespace
