@@ -23,6 +23,7 @@ Why the design is as it is: each decision's problem, the options with their figu
 | [In doubt, a lock reports a death](locks-in-doubt.md) | current |
 | [A host whose clock stood still finds out from the first batch](stopped-clock.md) | current |
 | [Overload costs time, and not the job](overload.md) | current |
+| [Repeats go by the peer's progress](repeats.md) | current |
 | [A slow spare](slow-spares.md) | current |
 
 ## Lending and the exchange
