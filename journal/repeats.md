@@ -1,5 +1,7 @@
 # Repeats go by the peer's progress
 
+Status: current.
+
 **Problem.** TCP loses nothing while a connection lasts, so nearly every message that is late only stands in a queue. A repeat by the clock lengthens that queue. Loads [collapsed](bugs/protocol/resume-floods-disk.md) once a window took over a sixth of a lease.
 
 **Decision.** `Repeat` judges the oldest unanswered message to one peer.
