@@ -33,7 +33,8 @@ class Checkpoints {
   void veto(Veto why, const std::optional<std::string>& cause);
   using Copies = call::Checkpoint::Copies;
   void note_call(const call::Checkpoint& made) {
-    next_copies_ = std::max(next_copies_, made.copies);
+    const bool is_flawed = next_copies_ == Copies::flawed || made.copies == Copies::flawed;
+    next_copies_ = is_flawed ? Copies::flawed : std::max(next_copies_, made.copies);
     const bool is_step = made.occasion == call::Checkpoint::Occasion::step;
     if (!made.may_be_in_memory) next_need_ = std::max(next_need_, is_step ? Need::instead : Need::synced);
   }
@@ -95,6 +96,10 @@ class Checkpoints {
   Task save(std::uint64_t step, Saving saving, bool stops = false);
   Task commit(std::uint64_t step, Saving saving, Purpose purpose, bool stops);
   Task restore();
+  /// For a restore, which has freed the ranks' locks.
+  Task save_step_zero(Saving saving);
+  /// Takes step zero again if it lacks the ranks' variables. They have yet to tie their files to it.
+  Task add_variables_to_step_zero();
   /// Afterwards, objected() tells whether any node had an objection, or one of those.
   Task meet(std::uint8_t objections = 0);
   [[nodiscard]] bool objected(std::uint8_t which = UINT8_MAX) const {

@@ -25,6 +25,7 @@ struct OpenCall {
   std::shared_ptr<UndoCheckpoint> undo_files;
   bool all_have_come = false;
   std::optional<std::uint64_t> digest_at_timeout;  ///< Of the variables, if they had yet to be copied.
+  call::Checkpoint::Copies to_restore{};           ///< What a restore tells the node next.
   std::optional<std::uint64_t> restored_step;
   std::vector<flushing::MovedDescriptor> moved_descriptors;  ///< Their FILEs have yet to be reset.
   /// This process's own part has failed. It says so once it has seen the call out.

@@ -134,12 +134,17 @@ struct Checkpoint {
   /// all have come, and `check_copies` once nobody can store, which is repeated if one is late. Each time
   /// they call again, with what has come of that. Outside a job they are taken before the call. A restore's
   /// answer then has a Combined: the ranks put theirs back, and meet in a Barrier for its part 1.
-  enum class Copies : std::uint8_t { none, sound, flawed };
+  ///
+  /// A restore is first called with `files` if the process keeps any, or else `variables`. It may be answered
+  /// `take_first_copies`, and is then called with `variables` if the process has had to copy those.
+  enum class Copies : std::uint8_t { none, sound, flawed, variables, files };
   static constexpr std::uint64_t check_copies = 1;
   static constexpr std::uint64_t take_copies = 2;
   /// To all, if a section of a caller's own process has come after its flush. They also take their copies
   /// again.
   static constexpr std::uint64_t prepare_again = 3;
+  /// For step zero. Any other answer to a restore is its step.
+  static constexpr std::uint64_t take_first_copies = UINT64_MAX;
 
   Purpose purpose;
   Milestones follows{};

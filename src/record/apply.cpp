@@ -640,7 +640,7 @@ Verdict on(JobRecord& record, const Commit& event) {
   note_checkpoint(record, event.step, event.lent);
   record.cadence = event.cadence.value_or(record.cadence);
   record.rewinding = event.for_restore;
-  record.at_start = event.for_restore || record.filling != 0;
+  if (!event.adds_variables) record.at_start = event.for_restore || record.filling != 0;
   if (event.stops) (record.stop != Stop::none ? record.stop : record.move) = Stop::saved;
   if (record.held()) {
     record.contents = Contents::mid_step;

@@ -266,6 +266,7 @@ struct Commit {
   bool unchanged = false;    ///< No node of the job has saved a page since its restore.
   /// A load takes the block's first. It counts as a checkpoint only from that load's BeginLoad.
   bool way_back = false;
+  bool adds_variables = false;  ///< It is the last checkpoint again, with the variables that that one lacked.
 };
 
 /// A process outside any job goes back to the checkpoint, or takes the first. That gives the last job up.

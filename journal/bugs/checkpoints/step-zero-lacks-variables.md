@@ -1,0 +1,21 @@
+# Step 0 had the block and the kept files, but no variables
+
+**Found by** a tester of users' programs, and a tester of the library.
+
+**How it showed.** A model drew a seed, protected it, and filled the block or headed its log from it. It was killed before its first checkpoint after step 0. The restart had the first attempt's block and log with the second's seed, and ended with status 0.
+
+**Cause.** A job's first restore took step 0 without asking the ranks for their copies.
+
+**Fix.** It asks, if anything else of the set-up would outlast the attempt. When it asks depends on what a kill must not cost.
+
+| the set-up has | the copies are taken | a kill meanwhile |
+| --- | --- | --- |
+| Changed the block | Before step 0 is cut | Ends the job with the cause, as it did before |
+| Only written to kept files | After an empty step 0 is saved, which is then taken again | Restarts the job with nothing of that set-up |
+| Done neither | Never | Restarts the job |
+
+Copying first in both cases was tried. The copies are then the job's first change to the block, and a kill ended a job that used to start again. Copying last in both leaves a time in which step 0 has the block alone.
+
+**Test.** `tests/private_state/test_step_zero.py`.
+
+**Cost.** Such a job saves its variables once more. The second kind also makes one more commit.
