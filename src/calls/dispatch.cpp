@@ -112,7 +112,10 @@ void Processes::start(CallId id, Pending& pending, Process& process) {
           [&](const call::Flush& flush) { flushes_.start(id, flush); },
           [&](const call::Stocktake& stocktake) { stocktaking_.start(id, stocktake); },
           [&](const call::Keeps& keeps) {
-            if (process.attempt == context_.attempt) custody_.note(process.rank, pending.process, keeps);
+            if (process.attempt == context_.attempt) {
+              custody_.note(process.rank, pending.process, keeps);
+              checkpoints_.note_private_state();
+            }
             finish(id, {});
           },
           [&](const call::Patience& patience) {

@@ -4,6 +4,7 @@
 
 #include "checkpoint/lone_calls.h"
 #include "checkpoint/pacer.h"
+#include "checkpoint/progress.h"
 #include "checkpoint/reopener.h"
 
 namespace fdsm {
@@ -38,6 +39,8 @@ class Checkpoints {
     const bool is_step = made.occasion == call::Checkpoint::Occasion::step;
     if (!made.may_be_in_memory) next_need_ = std::max(next_need_, is_step ? Need::instead : Need::synced);
   }
+  /// A rank protects another variable, or keeps another file.
+  void note_private_state() { has_late_state_ = true; }
   /// A process that has called the checkpoint may begin a section all the same.
   void note_own_section() { must_prepare_again_ = true; }
   /// All this node's ranks have come, with the same purpose.
@@ -108,14 +111,14 @@ class Checkpoints {
   Task attend(Tally ours);
 
   // memory_level.cpp
-  /// Returns once this node's portion of the last has been copied, or that has `failed`.
-  Task await_consignment(bool& failed);
+  /// Waits for this node's portion of the last to be copied, but not for long, and only once.
+  Task await_consignment();
   /// With no objection from any node so far. If it has not been `taken`, the node has thawed again.
   Task take_in_memory(bool& taken);
   /// Freezes the node, and returns once the block stands still on all. It is `listed` if no page is missed.
   Task list_changes(bool& listed);
   void follow_consignment();
-  Task note_in_record(MemoryCheckpoint taken);
+  Task note_in_record(MemoryCheckpoint taken, bool is_new);
   void tell_of(const char* obstacle);
   void search_memory();
   /// Has a meeting. If all nodes have got their pieces of one, they have `found` that.
@@ -136,6 +139,7 @@ class Checkpoints {
   const std::unique_ptr<job::JobRecord> record_;
   CheckpointParts shared_{context_, coherence_, users_, *record_};
   Pacer pacer_{context_, meetings_};
+  Progress progress_{context_};
   LoneCalls lone_{shared_};
   Reopener reopener_{shared_};
 
@@ -157,6 +161,7 @@ class Checkpoints {
   Need need_ = Need::any;
   Need next_need_ = Need::any;
   bool has_copied_ = false;
+  bool has_late_state_ = false;               ///< Since the last restore.
   bool must_prepare_again_ = false;           ///< A section may have come since.
   int checks_ = 0;                            ///< That a rank was late for.
   std::optional<std::uint64_t> put_back_by_;  ///< The meeting that the ranks hold once they have theirs back.

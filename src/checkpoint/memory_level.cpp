@@ -17,17 +17,26 @@ constexpr const char* lacks_room = "a node has no room for one; give the nodes m
 constexpr int most_listings = 3;
 constexpr int leases_between_notes = 4;
 
+/// The objections that the meeting after the packing may hear.
+constexpr std::uint8_t has_no_room = 1;
+constexpr std::uint8_t has_new_bytes = 2;
+
+std::uint64_t digest_of(std::span<const Piece> pieces) {
+  std::uint64_t sum = 0;
+  for (const Piece& piece : pieces) sum += piece.extent.pages.empty() ? 0 : piece.checksum;
+  return sum;
+}
+
 }  // namespace
 
-Task Checkpoints::await_consignment(bool& failed) {
-  using State = Consignment::State;
-  Consignment& consignment = in_memory_.consignment;
-  // The holders drop the one before as the next arrives.
-  while (consignment.state() == State::under_way && !planted("next-begins-too-soon")) co_await call_.pause();
-  if (consignment.state() == State::no_room) tell_of(lacks_room);
-  if (consignment.state() == State::unheard) tell_of("no other node has taken the last one");
-  failed = consignment.state() == State::no_room || consignment.state() == State::unheard;
-  if (failed) consignment.stop();
+Task Checkpoints::await_consignment() {
+  Consignment& last = in_memory_.consignment;
+  const Duration patience = context_.lease_over(pacer_.wants_every_step() ? 1 : 8) + context_.grace;
+  for (const Time until = context_.now + patience; last.state() == Consignment::State::under_way &&
+                                                   !last.overdue() && !planted("next-begins-too-soon");) {
+    if (context_.now >= until && !planted("ranks-await-slow-holders")) co_return last.note_overdue();
+    co_await call_.pause();
+  }
 }
 
 void Checkpoints::tell_of(const char* obstacle) {
@@ -55,8 +64,13 @@ Task Checkpoints::list_changes(bool& listed) {
                     .bytes = sizeof(std::uint64_t)};
   for (int tries = 0; tries < most_listings && !listed; ++tries) {
     in_memory_.harvest.list();
+    const bool misses = in_memory_.harvest.misses_a_page();
+    if (misses) {
+      ++context_.counters.memory_misses;
+      tell_of("it would have lacked a page that has changed, which is a fault in fdsm");
+    }
     Tally ours = tally_of(rank_, sum, job::bytes_of(changes.balance()));
-    ours.objections = must_be_synced() || stops ? 1 : 0;
+    ours.objections = must_be_synced() || stops || misses ? 1 : 0;
     co_await attend(std::move(ours));
     if (objected()) co_return;
     listed = meetings_.passed()->partials.at(0).values == job::bytes_of(std::uint64_t{0});
@@ -78,19 +92,23 @@ Task Checkpoints::take_in_memory(bool& taken) {
     if (!pieces) tell_of(lacks_room);
     // Until this meeting, another node may still have to read a page from here.
     if (planted("thaw-before-all-have-packed")) call_.enter(Phase::called);
-    co_await meet(!pieces);
-    taken = !objected();
+    co_await meet(!pieces                                           ? has_no_room
+                  : progress_.differs_in_memory(digest_of(*pieces)) ? has_new_bytes
+                                                                    : 0);
+    taken = !objected(has_no_room);
   }
   harvest.stop();
   call_.enter(has_copied_ ? Phase::draining : Phase::called);
   harvest.reopen();
   if (!taken) co_return;
 
+  const bool is_new = progress_.judge(purpose_.argument, objected(has_new_bytes));
+  progress_.note_in_memory(digest_of(*pieces));
   const Portion portion{{id, context_.era.checkpoint, parts_, purpose_.argument, pacer_.unsynced()},
                         rank_,
                         static_cast<std::uint32_t>(pieces->size())};
   for (std::uint32_t index = 0; index < portion.pieces; ++index)
-    in_memory_.depot.add(portion, index, (*pieces)[index]);
+    in_memory_.depot.add(portion, context_.self.node, index, (*pieces)[index]);
   memory_cut_at_ = context_.now;
   in_memory_.consignment.start(portion, std::exchange(last_in_memory_, id), std::move(*pieces));
   // On one machine the copies take the ranks' cores. Spread thinly, each would hold up all ranks.
@@ -102,13 +120,14 @@ Task Checkpoints::take_in_memory(bool& taken) {
   ++context_.counters.memory_checkpoints;
   if (!leads() || noting_.busy()) co_return;
   if (!record_->memory.ahead || context_.now - noted_at_ >= leases_between_notes * context_.settings.lease) {
-    noted_at_ = context_.now;
-    noting_.start(note_in_record(portion.of));
+    if (is_new) noted_at_ = context_.now;
+    noting_.start(note_in_record(portion.of, is_new || planted("repeated-step-is-progress")));
   }
 }
 
-Task Checkpoints::note_in_record(MemoryCheckpoint taken) {
-  const job::Event note = job::NoteMemoryCheckpoint{context_.attempt, taken, pacer_.uptime_by_memory()};
+Task Checkpoints::note_in_record(MemoryCheckpoint taken, bool is_new) {
+  const job::Event note =
+      job::NoteMemoryCheckpoint{context_.attempt, taken, is_new ? pacer_.uptime_by_memory() : std::nullopt};
   job::Submitted noted;
   co_await noting_.submit(note, noted);
 }
@@ -117,6 +136,9 @@ void Checkpoints::follow_consignment() {
   in_memory_.consignment.advance();
   const Consignment::State state = in_memory_.consignment.state();
   if (state == Consignment::State::copied) context_.in_memory_at = memory_cut_at_;
+  if (state == Consignment::State::no_room) tell_of(lacks_room);
+  if (state == Consignment::State::unheard) tell_of("fewer than two other nodes have taken the last one");
+  if (in_memory_.consignment.failed()) context_.in_memory_at = {};
   if (state != Consignment::State::under_way) pacer_.note_sent();
 }
 

@@ -80,14 +80,18 @@ void Pacer::note_cut() {
   if (state_.memory.at_every_step) state_.stepped_at = context_.now;
 }
 
-bool Pacer::time_for_synced() const {
+bool Pacer::memory_serves() const {
   const MemoryLevel& memory = state_.memory;
+  const Duration gap = state_.cadence.memory_gap(memory.cost, context_.now - state_.up_since);
+  const bool lags = memory.skipped_at != Time{} || memory.ranks_left_at < context_.now - gap;
+  return memory.trusted && !memory.ruled_out && context_.lending() && memory.refusals == 0 && !lags;
+}
+
+bool Pacer::time_for_synced() const {
   const Duration up_for = context_.now - state_.up_since;
-  const bool is_second_level =
-      memory.trusted && !memory.ruled_out && context_.lending() && memory.refusals == 0;
   const Duration step = std::max(state_.step, context_.now - state_.stepped_at);
   const Duration gap =
-      std::min(is_second_level ? state_.cadence.gap_beside_memory(up_for) : state_.cadence.gap(up_for),
+      std::min(memory_serves() ? state_.cadence.gap_beside_memory(up_for) : state_.cadence.gap(up_for),
                state_.cadence.longest_gap(planted("room-for-one-step") ? Duration{} : step));
   return context_.now - state_.synced_at >= gap;
 }
@@ -105,7 +109,7 @@ bool Pacer::time_for_memory() const {
     gap = std::min(std::max(gap, 4 * state_.cadence.cost) * (1 << 2 * std::min(memory.refusals - 1, 6)),
                    state_.cadence.gap(up_for) / 8 * 7);
   }
-  return context_.now - state_.cut_at >= gap;
+  return context_.now - std::max(state_.cut_at, memory.skipped_at) >= gap;
 }
 
 bool Pacer::wants_synced() const {
@@ -119,8 +123,18 @@ void Pacer::note_synced(bool instead_of_memory) {
   state_.memory.refusals += instead_of_memory ? 1 : 0;
 }
 
-void Pacer::note_in_memory() {
+void Pacer::note_skipped() {
+  ++state_.calls;
+  state_.memory.skipped_at = context_.now;
+  if (state_.memory.at_every_step) state_.stepped_at = context_.now;
+}
+
+void Pacer::note_served() {
   state_.memory.refusals = 0;
+  state_.memory.skipped_at = {};
+}
+
+void Pacer::note_in_memory() {
   state_.memory.ranks_left_at = context_.now;
   if (planted("memory-counts-as-synced")) state_.synced_at = state_.cut_at;
 }

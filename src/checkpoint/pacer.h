@@ -41,6 +41,11 @@ class Pacer {
   /// What has come of the cut: a synced one, which the pacer may not have wanted, or one in memory.
   void note_synced(bool instead_of_memory);
   void note_in_memory();
+  /// In place of note_cut(), since some node is still sending its portion of the last in memory.
+  void note_skipped();
+  /// That one has been in three places until the next checkpoint's meeting.
+  void note_served();
+  [[nodiscard]] bool wants_every_step() const { return state_.memory.at_every_step; }
   /// This node's portion is no longer on its way to its holders.
   void note_sent();
   /// At the end of a restore. Memory checkpoints `have_served` unless the failure has undone one.
@@ -78,7 +83,8 @@ class Pacer {
     Duration cost{};             ///< Zero until the attempt has taken one.
     Time ranks_left_at = never;  ///< While the last is being sent.
     Time restored_at{};
-    int refusals = 0;  ///< In a row.
+    Time skipped_at{};  ///< Zero if none has been since one has served.
+    int refusals = 0;   ///< Since one has served.
   };
   struct State {
     bool started = false;
@@ -111,6 +117,7 @@ class Pacer {
   /// No other checkpoint has taken the wanted one's place.
   [[nodiscard]] bool wants_one() const { return state_.calls < state_.wanted; }
   [[nodiscard]] bool choosing() const { return state_.wanted != 0 && !state_.last_ordinary; }
+  [[nodiscard]] bool memory_serves() const;
   [[nodiscard]] bool time_for_synced() const;
   [[nodiscard]] bool time_for_memory() const;
   [[nodiscard]] std::uint64_t limit() const;

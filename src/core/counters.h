@@ -81,6 +81,8 @@ namespace fdsm {
   X(steps_chosen, "Steps that were chosen for a checkpoint of fdsm_step")                          \
   X(memory_checkpoints, "Those of them that were taken in memory")                                 \
   X(memory_refusals, "Those that were meant to be, and were synced instead")                       \
+  X(memory_skips, "Those that were left out, since the last was still being sent")                 \
+  X(memory_misses, "Listings for them that had missed a changed page")                             \
   X(memory_pages, "Pages packed for memory checkpoints")                                           \
   X(memory_strays, "Those of them that had to be fetched first")                                   \
   X(memory_closings, "Memory checkpoints that protected pages, since other threads might store")   \

@@ -5,9 +5,14 @@
 namespace fdsm {
 namespace {
 
-constexpr std::size_t other_copies = 2;
-constexpr std::size_t most_replacements = 2;
+/// If so many nodes have no room, the others have none either.
+constexpr std::size_t most_refusals = 4;
+/// If so many are slow, this node's own link is.
+constexpr std::size_t most_stragglers = 2;
 constexpr int leases_shunned = 8;
+constexpr int most_doublings_of_a_shun = 6;
+
+std::size_t other_copies() { return planted("one-holder") ? 1 : 2; }
 
 }  // namespace
 
@@ -16,49 +21,68 @@ void Consignment::start(const Portion& portion, MemoryId kept, std::vector<Piece
   state_ = State::under_way;
   heading_ = {.attempt = context_.attempt, .kept = kept, .portion = portion};
   pieces_ = std::move(pieces);
-  std::erase_if(shunned_until_, [&](const auto& entry) { return entry.second <= context_.now; });
-  for (std::size_t copy = planted("one-holder") ? 1 : 0; copy < other_copies; ++copy) {
-    if (const auto holder = next_holder()) transfers_.emplace_back(context_, *holder, portion.pieces);
-  }
   advance();
 }
 
 void Consignment::stop() {
-  state_ = State::none;
+  end(State::none);
+  holders_.clear();
+  given_up_.clear();
+  refusals_ = stragglers_ = 0;
+  overdue_ = false;
+}
+
+void Consignment::end(State outcome) {
+  state_ = outcome;
   pieces_.clear();
-  transfers_.clear();
-  failures_ = 0;
-  refused_ = false;
 }
 
 // Neighbours in the host list tend to fail together, so the copies lie about a third of it apart. All nodes
 // go equally far, which gives each as many to hold.
-std::optional<NodeId> Consignment::next_holder() const {
+std::optional<std::pair<NodeId, Consignment::Fitness>> Consignment::next_holder() const {
   std::vector<NodeId> have{context_.self.node};
-  for (const Transfer& transfer : transfers_) have.push_back(transfer.other());
+  for (const Holder& holder : holders_) have.push_back(holder.node());
   const std::size_t hosts = context_.hosts.size();
   const std::size_t slots =
       context_.one_machine() ? 1 : std::max<std::size_t>(1, context_.nodes_on_this_machine());
   const std::size_t first =
       raw(context_.self.node) + have.size() * slots * std::max<std::size_t>(1, hosts / slots / 3);
 
-  std::optional<NodeId> best;
-  std::pair<std::size_t, std::size_t> least_shared;
+  std::optional<std::pair<NodeId, Fitness>> best;
   for (std::size_t at = first; at < first + hosts; ++at) {
     const auto node = static_cast<NodeId>(at % hosts);
     const Host host = context_.host(node);
-    if (host.retired || host.lost || shunned_until_.contains(node) || std::ranges::count(have, node) != 0)
+    if (host.retired || host.lost || std::ranges::count(have, node) != 0 ||
+        std::ranges::any_of(given_up_, [&](NodeId gone) { return goes_with(node, gone); }))
       continue;
-    std::pair<std::size_t, std::size_t> shared;
+    const auto shun = shunned_.find(node);
+    Fitness fitness{.suspect = links_.silent(links_.peer(node)) ||
+                               (shun != shunned_.end() && context_.now < shun->second.until)};
     for (const NodeId other : have) {
-      shared.first +=
-          !planted("holders-share-a-machine") && context_.host(other).machine == host.machine ? 1 : 0;
-      shared.second +=
-          !planted("holders-share-a-machine") && context_.host(other).domain == host.domain ? 1 : 0;
+      if (planted("holders-share-a-machine")) break;
+      fitness.shared_machines += context_.host(other).machine == host.machine ? 1 : 0;
+      fitness.shared_domains += context_.host(other).domain == host.domain ? 1 : 0;
     }
-    if (!best || shared < least_shared) std::tie(best, least_shared) = std::pair{node, shared};
+    // A whole rack may be away.
+    for (const NodeId gone : given_up_)
+      fitness.shared_domains += context_.host(gone).domain == host.domain ? 1 : 0;
+    if (!best || fitness < best->second) best = {node, fitness};
   }
   return best;
+}
+
+Consignment::Holder Consignment::holder_at(NodeId node) const {
+  return {{context_, node, heading_.portion.pieces}, context_.now};
+}
+
+void Consignment::add_holders() {
+  if (planted("lost-holders-stay-lost") && given_up_.size() > 2) return;
+  while (holders_.size() < other_copies() && refusals_ < most_refusals) {
+    const auto next = next_holder();
+    if (!next) return;
+    holders_.push_back(holder_at(next->first));
+    context_.wake_at(context_.now);
+  }
 }
 
 bool Consignment::send(NodeId to, std::uint32_t index) {
@@ -72,43 +96,88 @@ bool Consignment::send(NodeId to, std::uint32_t index) {
   return true;
 }
 
-// Its machine has probably gone with it.
-void Consignment::replace(std::vector<Transfer>::iterator failed) {
-  const NodeId gone = failed->other();
+// What ails a node elsewhere probably ails its machine.
+bool Consignment::goes_with(NodeId node, NodeId other) const {
+  return node == other ||
+         (!context_.same_machine(other) && context_.host(node).machine == context_.host(other).machine);
+}
+
+void Consignment::shun(NodeId node) {
+  const int doublings = shunned_[node].doublings;
+  const Shun next{context_.now + (leases_shunned << doublings) * context_.settings.lease,
+                  std::min(doublings + 1, most_doublings_of_a_shun)};
   for (std::size_t at = 0; at < context_.hosts.size(); ++at) {
-    const auto node = static_cast<NodeId>(at);
-    if (node == gone ||
-        (!context_.same_machine(gone) && context_.hosts[at].machine == context_.host(gone).machine))
-      shunned_until_[node] = context_.now + leases_shunned * context_.settings.lease;
+    if (goes_with(static_cast<NodeId>(at), node)) shunned_[static_cast<NodeId>(at)] = next;
   }
-  transfers_.erase(failed);
-  if (const auto holder = failures_++ < most_replacements ? next_holder() : std::nullopt)
-    transfers_.emplace_back(context_, *holder, heading_.portion.pieces);
+}
+
+Consignment::Holders::iterator Consignment::give_up(Holders::iterator holder) {
+  shun(given_up_.emplace_back(holder->node()));
+  return holders_.erase(holder);
+}
+
+void Consignment::note_overdue() {
+  overdue_ = true;
+  for (const Holder& holder : holders_) {
+    if (holder.ended == never) shun(holder.node());
+  }
+}
+
+// Only a holder on another machine shows how quickly the portion can leave this one.
+void Consignment::replace_straggler() {
+  const auto [quick, slow] = std::ranges::minmax_element(holders_, {}, &Holder::ended);
+  if (holders_.empty() || quick->ended == never || slow->ended != never || stragglers_ >= most_stragglers ||
+      context_.same_machine(quick->node()) || planted("slow-holder-kept"))
+    return;
+  const Time due = slow->began + 2 * (quick->ended - quick->began) + context_.lease_over(4) + context_.grace;
+  if (context_.now < due) return context_.wake_at(due);
+  const auto next = next_holder();
+  const bool is_sound = next && !next->second.suspect && next->second.shared_machines == 0;
+  stragglers_ = is_sound ? stragglers_ + 1 : most_stragglers;
+  if (is_sound) give_up(slow);
 }
 
 void Consignment::on(Peer from, const msg::Deposited& answer) {
-  const auto transfer = std::ranges::find(transfers_, from.node, &Transfer::other);
-  if (transfer == transfers_.end() || answer.piece.checkpoint != heading_.portion.of.id) return;
-  if (!answer.refused) return void(transfer->settle(context_, answer.piece.index));
-  refused_ = true;
-  replace(transfer);
+  if (state_ == State::none || failed() || answer.piece.checkpoint != heading_.portion.of.id ||
+      answer.piece.rank != heading_.portion.rank)
+    return;
+  const auto holder = std::ranges::find(holders_, from.node, &Holder::node);
+  const bool is_holder = holder != holders_.end();
+  if (answer.refused && (is_holder ? state_ == State::copied : from.node == context_.self.node))
+    return end(State::no_room);
+  if (!is_holder || state_ != State::under_way || from.incarnation < holder->incarnation) return;
+  if (answer.refused) {
+    ++refusals_;
+    return void(give_up(holder));
+  }
+  // It has lost the earlier pieces.
+  if (holder->incarnation != Incarnation{} && holder->incarnation != from.incarnation &&
+      !planted("restarted-holder-counts"))
+    *holder = holder_at(from.node);
+  holder->incarnation = from.incarnation;
+  if (holder->transfer.settle(context_, answer.piece.index) && holder->transfer.done())
+    holder->ended = context_.now;
 }
 
 void Consignment::advance() {
+  if (state_ == State::none) return;
+  if (heading_.attempt <= context_.era.ended || heading_.portion.of.base < context_.era.checkpoint)
+    return stop();
   if (state_ != State::under_way) return;
-  if (heading_.attempt <= context_.era.ended) return stop();
-  for (std::size_t at = 0; at < transfers_.size();) {
-    Transfer& transfer = transfers_[at];
-    if (transfer.advance(context_, links_, std::bind_front(&Consignment::send, this, transfer.other()))) {
-      ++at;
-    } else {
-      replace(transfers_.begin() + static_cast<std::ptrdiff_t>(at));
-    }
+  replace_straggler();
+  add_holders();
+  for (auto holder = holders_.begin(); holder != holders_.end();) {
+    const auto send_there = std::bind_front(&Consignment::send, this, holder->node());
+    holder = holder->transfer.advance(context_, links_, send_there) ? std::next(holder) : give_up(holder);
   }
-  if (!std::ranges::all_of(transfers_, &Transfer::done)) return;
-  const State outcome = !transfers_.empty() ? State::copied : refused_ ? State::no_room : State::unheard;
-  stop();
-  state_ = outcome;
+  add_holders();
+  if (std::ranges::count(holders_, never, &Holder::ended) != 0) return;
+  if (holders_.size() < other_copies() && (holders_.empty() || !planted("one-holder-counts-as-two")))
+    return end(refusals_ != 0 ? State::no_room : State::unheard);
+  if (!overdue_) {
+    for (const Holder& holder : holders_) shunned_.erase(holder.node());
+  }
+  end(State::copied);
 }
 
 }  // namespace fdsm

@@ -46,12 +46,13 @@ void Depot::drop_if(const std::function<bool(const Portion&)>& unwanted) {
 bool Depot::make_way(MemoryId next, MemoryId kept) {
   if (next <= newest_) return next == newest_;
   newest_ = next;
+  given_up_.clear();
   drop_if([&](const Portion& portion) { return planted("last-whole-one-dropped") || portion.of.id != kept; });
   return true;
 }
 
-void Depot::add(const Portion& portion, std::uint32_t index, const Piece& piece) {
-  Held& held = held_.try_emplace({portion.of.id, portion.rank}, portion).first->second;
+void Depot::add(const Portion& portion, NodeId maker, std::uint32_t index, const Piece& piece) {
+  Held& held = held_.try_emplace({portion.of.id, portion.rank}, portion, maker).first->second;
   const std::size_t bytes = piece.memory();
   if (!held.pieces.try_emplace(index, piece).second) return;
   held.bytes += bytes;
@@ -72,11 +73,13 @@ void Depot::on(Peer from, msg::Deposit deposit) {
     return void(++context_.counters.messages_refused);
   const PieceId id{portion.of.id, portion.rank, deposit.index};
   const Piece piece{std::move(deposit.extent), deposit.checksum};
-  const bool takes =
-      make_way(portion.of.id, deposit.kept) && (piece.memory() <= room() || find(id) != nullptr);
-  if (takes) add(portion, deposit.index, piece);
-  if (!takes && portion.of.id == newest_)
+  const bool takes = make_way(portion.of.id, deposit.kept) && !given_up_.contains(portion.rank) &&
+                     (piece.memory() <= room() || find(id) != nullptr);
+  if (takes) add(portion, from.node, deposit.index, piece);
+  if (!takes && portion.of.id == newest_) {
+    given_up_.insert(id.rank);
     drop_if([&](const Portion& held) { return held.of.id == id.checkpoint && held.rank == id.rank; });
+  }
   links_.post(from.node, msg::Deposited{id, !takes});
 }
 
@@ -95,12 +98,25 @@ void Depot::on(Peer from, const msg::Withdraw& withdraw) {
                              : msg::Withdrawn{withdraw.piece, true});
 }
 
+void Depot::drop_for_room() {
+  for (const auto& [key, held] : held_) {
+    if (key.first == newest_) given_up_.insert(key.second);
+    if (!planted("drop-goes-untold")) links_.post(held.maker, msg::Deposited{{key.first, key.second}, true});
+  }
+  drop_if([](const Portion&) { return true; });
+  if (std::exchange(warned_after_, context_.era.ended) == context_.era.ended) return;
+  context_.ports.programs.note(
+      Severity::warning,
+      "pages have left no room for the memory checkpoints that this node held; give the nodes more --memory");
+}
+
 void Depot::tick() {
   if (held_.empty()) return;
-  const bool needless = context_.era.exclusive % 2 == 0 || bytes_ > limit();
   drop_if([&](const Portion& portion) {
-    return needless || (!planted("base-unchecked") && portion.of.base < context_.era.checkpoint);
+    return context_.era.exclusive % 2 == 0 ||
+           (!planted("base-unchecked") && portion.of.base < context_.era.checkpoint);
   });
+  if (bytes_ > limit()) drop_for_room();
 }
 
 }  // namespace fdsm

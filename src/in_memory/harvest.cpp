@@ -34,6 +34,29 @@ void Harvest::reopen() {
 
 void Harvest::list() { ahead_ = coherence_.frames().changed_since_checkpoint(); }
 
+bool Harvest::misses_a_page() const {
+  const auto is_missed = [&](const Page& page) {
+    if (page.role() != Role::owner || !context_.layout.in_block(page.id)) return false;
+    // An operation leaves a receipt, and is its sender's charge.
+    const bool has_new_stores = page.version.interval >= context_.era.checkpoint && page.receipts.empty() &&
+                                (page.hints.changed_in_epoch || page.unsaved());
+    if (!page.dirty() && !has_new_stores) return false;
+    const auto place = [&](PageId id) { return std::ranges::upper_bound(ahead_, id, std::greater{}); };
+    return place(page.id) - place(page.pages().end()) != page.count;
+  };
+  for (std::uint32_t id = 0; id < context_.layout.shards(); ++id) {
+    const PageTable::Shard* shard = coherence_.table().find(ShardId{id});
+    if (shard == nullptr) continue;
+    for (const auto& page : shard->pages | std::views::values) {
+      if (is_missed(*page)) return true;
+    }
+    for (const auto& run : shard->runs | std::views::values | std::views::join) {
+      if (is_missed(*run)) return true;
+    }
+  }
+  return false;
+}
+
 void Harvest::stop() {
   ahead_.clear();
   strays_.clear();

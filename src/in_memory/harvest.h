@@ -19,6 +19,8 @@ class Harvest {
 
   /// Lists the pages as of now. Each is read from wherever it is by the time that its turn comes.
   void list();
+  /// Checks that by a second look at what this node has changed, which goes by its page table and by no list.
+  [[nodiscard]] bool misses_a_page() const;
   /// Packs some of them, on the processors of the ranks that wait. False once it is over.
   [[nodiscard]] bool advance();
   /// Empty if there was no room. Otherwise there is at least one.

@@ -67,7 +67,7 @@ void Retrieval::on(Peer from, msg::Withdrawn answer) {
   Piece piece{std::move(answer.extent), answer.checksum};
   if (answer.missing || !piece.sound()) return transfer_.reset();
   // This node may have taken the place of one that held it.
-  if (piece.memory() <= depot_.room()) depot_.add(portion, index, piece);
+  if (piece.memory() <= depot_.room()) depot_.add(portion, context_.self.node, index, piece);
   coming_[index] = std::move(piece);
 }
 

@@ -234,7 +234,8 @@ struct ConcludeRestore {
 struct NoteMemoryCheckpoint {
   std::uint32_t attempt = 0;
   MemoryCheckpoint taken;
-  /// As in Cadence, if such checkpoints have served the job so far. This one then counts as progress.
+  /// As in Cadence, if it is new, and such checkpoints have served the job so far. It then counts as
+  /// progress.
   std::optional<Duration> uptime{};
 };
 
@@ -263,7 +264,7 @@ struct Commit {
   std::optional<Cadence> cadence{};  ///< If the job calls fdsm_step.
   bool stops = false;                ///< No rank has gone on from it, because the run is to stop.
   bool by_restorer = false;  ///< A process outside any job that has restored, and so took the job's place.
-  bool unchanged = false;    ///< No node of the job has saved a page since its restore.
+  bool unchanged = false;    ///< The job has got nowhere since its restore.
   /// A load takes the block's first. It counts as a checkpoint only from that load's BeginLoad.
   bool way_back = false;
   bool adds_variables = false;  ///< It is the last checkpoint again, with the variables that that one lacked.

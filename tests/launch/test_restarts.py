@@ -125,11 +125,15 @@ class Stalls(JobTest):
     def test_nor_is_it_with_stores_of_the_same_bytes(self) -> None:
         self.assertEqual(self.starts("pass", "block.map()[4096 * block.rank] = 1"), 2)
 
-    def test_nor_should_it_be_with_protected_variables(self) -> None:
+    def test_nor_is_it_with_protected_variables(self) -> None:
         protects = "own = numpy.ones(9); block.protect('own', own)"
-        starts = self.starts(protects, "block.map()[4096 * block.rank] = 1")
-        with known_issue("repeated-checkpoint-restarts-for-ever"):
-            self.assertEqual(starts, 2)
+        self.assertEqual(self.starts(protects, "block.map()[4096 * block.rank] = 1"), 2)
+
+    def test_nor_with_one_that_is_protected_after_the_restore(self) -> None:
+        self.assertEqual(self.starts("pass", "block.protect('own', own := numpy.ones(9))"), 3)
+
+    def test_new_values_of_a_variable_under_the_same_number_are_progress(self) -> None:
+        self.assertEqual(self.starts("own = numpy.ones(9); block.protect('own', own)", "own += 1"), 5)
 
     def test_new_work_of_one_rank_under_the_same_number_is_progress(self) -> None:
         self.assertEqual(self.starts("pass", "if block.rank == 6: block.map()[0] += 1"), 5)

@@ -28,7 +28,7 @@ struct Deposit {
 
 struct Deposited {
   PieceId piece;
-  bool refused = false;
+  bool refused = false;  ///< It has no piece of that portion. It also says so unasked, if it drops one.
 };
 
 struct Census {
