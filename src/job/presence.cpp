@@ -1,7 +1,6 @@
 #include "job/presence.h"
 
 #include <cstring>
-#include <thread>
 
 #include "record/placement.h"
 #include "system/clock.h"
@@ -43,7 +42,7 @@ Answer try_until_free(Connection& connection, LockName lock, Timeout patience) {
   for (const Time due = boot_time() + patience;;) {
     Answer answer = connection.call(call::Lock{.name = lock, .tries = true}, patience);
     if (!is_taken(answer) || boot_time() >= due) return answer;
-    std::this_thread::sleep_for(std::min<Duration>(connection.lease() / 8, due - boot_time()));
+    if (!connection.pause(std::min<Duration>(connection.lease() / 8, due - boot_time()))) return answer;
     patience = std::chrono::ceil<Timeout>(std::max<Duration>(due - boot_time(), connection.lease() / 8));
   }
 }

@@ -39,6 +39,7 @@ class Overtaken final : public Connection {
     return real_.call_all(calls, timeout);
   }
   void let_go(LockName name) override { real_.let_go(name); }
+  bool pause(Duration time) override { return real_.pause(time); }
   void interrupt() override { real_.interrupt(); }
   Outcome raise_era(Era era) override { return real_.raise_era(era); }
   std::optional<Era> era() override { return real_.era(); }

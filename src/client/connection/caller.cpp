@@ -209,6 +209,17 @@ void Caller::let_go(LockName name) {
 
 void NodeLink::let_go(LockName name) { Caller{*this, Timeout{}}.let_go(name); }
 
+bool NodeLink::pause(Duration time) { return Caller{*this, Timeout{}}.pause(time); }
+
+bool Caller::pause(Duration time) {
+  const Time until = boot_time() + time;
+  for (Time now = boot_time(); now < until; now = boot_time()) {
+    if (!can_spare({})) return false;
+    std::this_thread::sleep_for(std::min({until - now, deadline_ - now, slotless_poll}));
+  }
+  return true;
+}
+
 Outcome Caller::standing() {
   if (link_.inherited()) {
     return explain(Outcome::invalid, Kind::command,

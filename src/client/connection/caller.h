@@ -123,6 +123,8 @@ class Caller {
   static void while_ranks_are_awaited(bool (*errand)());
   /// For a wait outside the channel: `ok` while there is time and the node is there, else why not.
   [[nodiscard]] Outcome standing();
+  /// As Connection::pause.
+  [[nodiscard]] bool pause(Duration time);
   /// Whether such a wait would leave time for a request.
   [[nodiscard]] bool can_spare(Duration wait) const {
     return link_.usable() && !interrupted() && boot_time() + wait < deadline_;

@@ -53,6 +53,8 @@ class Connection {
   /// Unlocks without waiting for that, whatever timeout has passed or interrupt has come. Nothing that was
   /// done under the lock may still be on its way.
   virtual void let_go(LockName name) = 0;
+  /// Sleeps between two calls. False if that ends early as a call would, by a timeout or an interrupt.
+  [[nodiscard]] virtual bool pause(Duration time) = 0;
   /// Ends the calls now in progress, on any thread, as their timeouts would. Safe in a signal handler.
   virtual void interrupt() = 0;
 
