@@ -130,6 +130,21 @@ void Faults::notice_memory_work() {
   });
 }
 
+Duration Faults::interrupt_briefly(Machine& victim) {
+  if (!interrupts_) return {};
+  const Duration lease = cluster_.settings().lease;
+  const Duration outage = lease * 3 / 4 + random_.up_to(lease);
+  after(1ms + random_.scaled(10ms), [this, &victim, outage] {
+    if (!victim.up()) return;
+    outage_ = outage;
+    strike(random_.one_of<Kind>({{"paused node", &Faults::pause_node}, {"isolated host", &Faults::isolate}}),
+           victim);
+    outage_.reset();
+    world_.count("short fault at a step's meeting");
+  });
+  return outage - lease / 8 + random_.up_to(lease / 4);
+}
+
 void Faults::overload() {
   const Duration lease = cluster_.settings().lease;
   cluster_.fabric().conditions.latency = random_.up_to(lease / 40);
@@ -203,6 +218,7 @@ void Faults::after(Duration delay, World::Action action) {
 // Outages that end just as a lease does are the most interesting.
 void Faults::eventually(World::Action action) {
   if (lasting_) return;
+  if (outage_) return after(*outage_, std::move(action));
   const Duration lease = cluster_.settings().lease;
   after(random_.one_of(
             {random_.scaled(lease), lease * 3 / 4 + random_.up_to(lease / 2), random_.up_to(5 * lease)}),
@@ -211,6 +227,7 @@ void Faults::eventually(World::Action action) {
 
 void Faults::freeze() {
   memory_ambushes_ = 0;
+  interrupts_ = false;
   ++freezes_;
   traps_.clear();
   censors_.clear();

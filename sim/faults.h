@@ -22,9 +22,15 @@ class Faults {
   /// A checkpoint is being saved, and some storms wait for that.
   void notice_half_saved();
   /// So many times, hosts fail just after notice_memory_work().
-  void plan_for_memory_work() { memory_ambushes_ = random_.one_of({0, 1, 3}); }
+  void plan_for_memory_work() {
+    memory_ambushes_ = random_.one_of({0, 1, 3});
+    interrupts_ = true;
+  }
   /// A memory checkpoint is about to be taken and sent, or put back.
   void notice_memory_work();
+  /// In a storm, cuts the host off or pauses it for about a lease, just after its rank has come to a step.
+  /// Returns about how long that lasts.
+  Duration interrupt_briefly(Machine& victim);
   /// From now on the network and the disks are slow, and nodes stall again and again for up to a third of a
   /// lease.
   void overload();
@@ -122,6 +128,8 @@ class Faults {
   /// Strikes after so many more ranks have gone on from a checkpoint.
   std::optional<std::pair<std::uint64_t, Kind>> ambush_;
   int memory_ambushes_ = 0;
+  bool interrupts_ = false;
+  std::optional<Duration> outage_;  ///< Of the fault that strikes now, unless that is left to chance.
   bool lasting_ = false;
   bool unharmed_ = false;
   std::uint64_t freezes_ = 0;

@@ -16,11 +16,12 @@ namespace {
 /// What one writer may add to the wait for a page that all write: a save, and the handoff.
 constexpr Duration turn_at_a_page = 5ms;
 
-Settings choose_settings(Random& random, std::size_t hosts) {
+Settings choose_settings(Random& random, std::size_t hosts, bool shares_memory) {
   Settings settings;
   settings.block_pages = hosts > 16 ? 16 * random.between(2, 5) : random.one_of({16, 16, 32, 48});
   settings.founders = hosts;
   settings.grouped = true;
+  settings.shares_memory = shares_memory;
   const bool seat_writers = random.percent(50);
   settings.least_seated_shard = 0;
   if (random.percent(15)) settings.lease = 400ms;
@@ -63,10 +64,15 @@ Settings choose_settings(Random& random, std::size_t hosts) {
   return settings;
 }
 
-Load choose_load(Random& random) {
-  return random.percent(50)
-             ? Load::clients
-             : random.one_of({Load::job, Load::job, Load::lifetime, Load::lifetime, Load::lifetime});
+/// The low ones, which tests count through, have a test of their own for `steps`.
+bool is_fresh(std::uint64_t seed) { return seed > UINT32_MAX; }
+
+Load choose_load(Random& random, std::uint64_t seed) {
+  const Load load =
+      random.percent(50)
+          ? Load::clients
+          : random.one_of({Load::job, Load::job, Load::lifetime, Load::lifetime, Load::lifetime});
+  return is_fresh(seed) && scramble(seed) % 7 == 0 ? Load::steps : load;
 }
 
 Weather choose_weather(Random& random, Load load) {
@@ -97,9 +103,11 @@ class Trial {
         world_(seed, options.trace),
         random_(world_.random),
         load_(options.load.value_or(options.weather == Weather::spares_fail ? Load::lifetime
-                                                                            : choose_load(random_))),
+                                                                            : choose_load(random_, seed))),
         weather_(options.weather.value_or(choose_weather(random_, load_))),
-        cluster_(world_, choose_settings(random_, options.hosts.value_or(choose_hosts(random_))),
+        cluster_(world_,
+                 choose_settings(random_, options.hosts.value_or(choose_hosts(random_)),
+                                 load_ == Load::steps && seed % 2 == 1),
                  nodes_a_machine(seed)),
         faults_(cluster_),
         lease_(cluster_.settings().lease),
@@ -118,6 +126,9 @@ class Trial {
     if (!world_.violation()) audit();
     if (world_.violation()) cluster_.describe();
     for (Machine& machine : cluster_.machines()) machine.count_paths();
+    const auto misses = world_.tally().find("memory_misses");
+    world_.require(misses == world_.tally().end() || misses->second == 0,
+                   "memory: a listing has missed a page that had changed");
     return {world_.violation(), world_.tally()};
   }
 
@@ -163,6 +174,7 @@ class Trial {
           std::make_unique<Job>(cluster_, beat_, cluster_.size() > 16 ? 3 : rounds * beats_, ranks_fail);
       job->rely_on_steps();
       job->on_memory_work = [this] { faults_.notice_memory_work(); };
+      if (seed_ % 2 == 1) job->keep_ranks_waiting(std::bind_front(&Faults::interrupt_briefly, &faults_));
       workload_ = std::move(job);
     } else if (load_ == Load::lifetime) {
       workload_ = std::make_unique<Lifetime>(cluster_, beat_,

@@ -55,6 +55,12 @@ void Job::rely_on_steps() {
   interior_.leave_out(shared_pages());
 }
 
+void Job::keep_ranks_waiting(std::function<Duration(Machine&)> on_long_wait) {
+  on_long_wait_ = std::move(on_long_wait);
+  long_waits_left_ = ranks_fail_ ? random_.one_of({1, 2, 4}) : 0;
+  is_dumped_ = random_.percent(50);
+}
+
 Address Job::address_of(std::size_t slot) const {
   const std::uint64_t pages = cluster_.layout().block_pages();
   const std::uint64_t nth = slot / slots_a_page_;
@@ -85,7 +91,7 @@ void Job::supervise() {
     launched_at_ = world_.now();
   } else if (machine != nullptr && (outsider_ == nullptr || !outsider_->alive()) && random_.percent(50)) {
     outsider_ = &machine->spawn();
-    outsider_->start_thread(watch(*outsider_));
+    outsider_->start_thread(is_dumped_ && random_.percent(50) ? dump(*outsider_) : watch(*outsider_));
   }
   if (machine != nullptr && attempt_ != 0 && stops_ && (stopper_ == nullptr || !stopper_->alive())) {
     stopper_ = &machine->spawn();
@@ -174,6 +180,28 @@ Task Job::watch(Process& outsider) {
                    "job: an outsider read {:x} from cell {}, which three keepers have not synced", value, at);
     co_await outsider.sleep(random_.scaled(2ms));
   }
+}
+
+// As `fdsm dump` does. It gets the synced checkpoint's step, whatever has been taken or restored in memory.
+Task Job::dump(Process& outsider) {
+  JobRecord record;
+  co_await read_record(outsider, record);
+  if (!record.has_checkpoint || !record.active()) co_return;
+  const job::Event pin = job::PinCheckpoint{};
+  co_await submit(outsider, record, pin);
+  if (record.pinned.checkpoint != record.checkpoint) co_return;
+  for (std::size_t at = 0; at < std::min<std::size_t>(cells_, 8); ++at) {
+    if (!hurrying_) co_await outsider.sleep(random_.scaled(beat_));
+    const Call read = call::ReadPinned{cell(at).page, record.pinned};
+    const Answer answer = co_await outsider.call(read);
+    if (answer.outcome != Outcome::ok) continue;
+    world_.require(word_of(answer.bytes, cell(at).word) == serial_[record.step * subcycles_][at],
+                   "job: a dump of step {} has cell {} of another", record.step, at);
+    world_.count("cells dumped beside memory checkpoints");
+  }
+  const job::Event unpin = job::Unpin{record.pinned};
+  co_await read_record(outsider, record);
+  co_await submit(outsider, record, unpin);
 }
 
 Task Job::run(Rank& rank) {
@@ -467,6 +495,8 @@ Task Job::offer_checkpoints(Rank& rank, std::uint64_t step) {
     save.copies = any_copies && copier == rank.membership.rank ? call::Checkpoint::Copies::sound
                                                                : call::Checkpoint::Copies::none;
     const Call call = save;
+    bool waits = false;
+    if (due && on_long_wait_) co_await come_late(rank, waits);
     if (due) tempt_fate(rank);
     if (due) co_await insist(rank, call);
     while (due && any_copies && rank.result != 0) {
@@ -474,7 +504,17 @@ Task Job::offer_checkpoints(Rank& rank, std::uint64_t step) {
       co_await insist(rank, call);
     }
     rank.saves.reset();
+    if (waits)
+      rank.process.later(random_.scaled(100ms), [&rank] { rank.done ? void() : rank.process.kill(); });
   }
+}
+
+Task Job::come_late(Rank& rank, bool& waits) {
+  if (world_.now() < late_until_) co_return co_await rank.process.sleep(late_until_ - world_.now());
+  if (long_waits_left_ == 0 || hurrying_ || random_.below(3 * rank_count_) != 0) co_return;
+  --long_waits_left_;
+  late_until_ = world_.now() + on_long_wait_(rank.process.machine());
+  waits = true;
 }
 
 Task Job::be_refused(Rank& rank, std::uint64_t step, bool vetoes) {

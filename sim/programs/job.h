@@ -18,6 +18,10 @@ class Job final : public Workload {
   /// Before it starts. It then seldom takes a checkpoint of its own, so that most are in memory.
   void rely_on_steps();
 
+  /// After that. Some ranks then wait long at a step, and are killed soon after it. Others dump the block.
+  /// `on_long_wait` is told of such a rank's machine, and gives the time for which the other ranks stay away.
+  void keep_ranks_waiting(std::function<Duration(Machine&)> on_long_wait);
+
   void wind_down() override { hurrying_ = true; }
   [[nodiscard]] bool finished() const override { return finished_; }
   Task audit(Process& auditor) override;
@@ -54,6 +58,7 @@ class Job final : public Workload {
   Task conclude(Process& launcher, std::uint32_t attempt);
   Task stop(Process& launcher);
   Task watch(Process& outsider);
+  Task dump(Process& outsider);
 
   Task run(Rank& rank);
   Task subcycle(Rank& rank, std::uint64_t cycle);
@@ -72,6 +77,8 @@ class Job final : public Workload {
   Task be_refused(Rank& rank, std::uint64_t step, bool vetoes);
   Task restore(Rank& rank, std::uint64_t& step);
   void tempt_fate(Rank& rank);
+  /// Before a step that is due. It `waits` if the other ranks are to be late for this one.
+  Task come_late(Rank& rank, bool& waits);
   Task tick(Rank& rank);
   /// A restore must give one moment of one stretch, and no work that an earlier restore has given up.
   Task check_moment(Rank& rank, std::uint64_t step);
@@ -148,6 +155,10 @@ class Job final : public Workload {
   MemoryPolicy memory_policy_{};
   bool has_tickers_ = false;
   int kills_left_ = 0;
+  std::function<Duration(Machine&)> on_long_wait_;
+  int long_waits_left_ = 0;
+  Time late_until_{};
+  bool is_dumped_ = false;
   std::uint64_t ticks_ = 0;
   /// By stretch, rank and the value of its clock: the next.
   std::map<std::tuple<std::uint64_t, std::uint32_t, std::uint64_t>, std::uint64_t> next_ticks_;
