@@ -27,7 +27,8 @@ SCENARIOS = ("load-disk", "load-memory", "job-disk", "job-memory", "stencil-disk
              "arrays-disk", "arrays-disk-unlent", "load-disk-varied", "race-disk-varied",
              "rumour-disk", "rumour-memory", "rumour-disk-local", "rumour-disk-tight", "rumour-disk-doubled",
              "rumour-disk-sparse", "rumour-disk-varied", "rumour-disk-unlent", "rumour-disk-unrestored",
-             "steps-disk", "steps-memory", "steps-disk-local", "steps-disk-paired", "steps-disk-unlent")
+             "steps-disk", "steps-memory", "steps-disk-local", "steps-disk-paired", "steps-disk-unlent",
+             "steps-disk-plain")
 # These run only when named.
 LARGE = ("load-memory-crowd", "load-memory-packed", "load-memory-gateways", "stencil-disk-racks",
          "race-memory-watched", "steps-disk-gateways")

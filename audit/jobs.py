@@ -10,7 +10,7 @@ from history import Fault, Op
 from report import Promise, Report
 from safety import highest_before
 from stamps import Stamps
-from steps import check_steps, saved_by_steps
+from steps import check_steps, restores_from_memory, saved_by_steps
 
 # See aftermath.py.
 FAILING = ("fail-abandoned", "fail-by-exit", "fail-in-the-dark", "fail-by-restarts", "fail-unrestored",
@@ -62,7 +62,9 @@ def check_intrusions(ops: list[Op], faults: list[Fault], report: Report) -> None
 def saved_checkpoints(ops: list[Op]) -> list[Op]:
     """Each proves that the step in its value was saved by its end. Jobs that start one do so each step."""
     answered = [op for op in ops if op.code == h.OK]
-    telling = (h.CHECKPOINT, h.CHECKPOINT_WAIT, h.RESTORE, h.LONE_RESTORE, h.FROM_ARCHIVE)
+    telling = {h.CHECKPOINT, h.CHECKPOINT_WAIT, h.RESTORE, h.LONE_RESTORE, h.FROM_ARCHIVE}
+    if restores_from_memory(ops):
+        telling.remove(h.RESTORE)
     return [*(op for op in answered if op.kind in telling), *saved_by_steps(ops),
             *(replace(op, value=op.value - 1) for op in answered if op.kind == h.CHECKPOINT_START),
             *(replace(op, value=op.extra) for op in answered if op.kind == h.IMAGE and op.value == 0)]

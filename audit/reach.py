@@ -9,7 +9,8 @@ SHOWN = ("resets", "replacements", "copies_reclaimed", "grants_without_bytes", "
          "versions_lent", "debts_excused", "firm_reads", "pages_regained", "versions_written_off",
          "writers_seated", "pages_pushed", "pages_in_runs", "grantors_asked", "relays_within_machines",
          "batches_as_gateway", "early_saves", "bulk_waits", "pages_adopted", "pages_imported",
-         "board_meetings", "roll_calls", "meetings_recovered", "steps_chosen", "resets_skipped", "fences")
+         "board_meetings", "roll_calls", "meetings_recovered", "steps_chosen", "resets_skipped", "fences",
+         "memory_checkpoints", "memory_pages_restored")
 
 
 class Reach:

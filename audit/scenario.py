@@ -27,7 +27,7 @@ LAYOUTS = {"apart": Layout(7, 1), "local": Layout(1, 7), "crowd": Layout(72, 1, 
            "snug": Layout(7, 1, memory="4M"), "doubled": Layout(7, 1, ranks=11),
            "sparse": Layout(12, 1, ranks=3), "gateways": Layout(26, 3, thinning=8, singly=True),
            "paired": Layout(6, 2, ranks=8)}
-VARIANTS = ("unlent", "varied", "unrestored")
+VARIANTS = ("unlent", "varied", "unrestored", "plain")
 # These take five hosts that have no rank, and no disk. Some shards stop while all the ranks' nodes are well.
 LAPSING = {"pause-keepers": "pause-node", "split-keepers": "split", "kill-keepers": "kill-node"}
 # How many hosts each fault takes. No more than two lose anything, and the next waits for a healthy cluster.

@@ -1,6 +1,7 @@
 // A job that leaves its checkpoints to fdsm, and keeps state in private memory and in logs. Its habits last
 // long enough for the ranks to pass strips and meet without their nodes. Every value names the attempt that
-// made it, so bytes that wrongly outlast a restore show.
+// made it, so bytes that wrongly outlast a restore show. With FDSM_AUDIT_PLAIN it gives no function and never
+// asks what is due, so most of its checkpoints are in memory.
 #include <algorithm>
 #include <array>
 #include <cstdio>
@@ -82,7 +83,7 @@ class Stepper : Rank {
     protect_buffer();
     for (const Log& log : logs_) require(Kind::declare, fdsm_keep_file(dsm, log.path.c_str()));
     const auto pack = [](void* self) { return static_cast<Stepper*>(self)->pack(); };
-    require(Kind::declare, fdsm_before_checkpoint(dsm, pack, this));
+    if (!is_plain_) require(Kind::declare, fdsm_before_checkpoint(dsm, pack, this));
   }
 
   void protect_buffer() {
@@ -194,7 +195,8 @@ class Stepper : Rank {
   }
 
   void offer_step() {
-    const auto style = static_cast<Style>(mix(step_ / phase_steps, 1) % 3);
+    const auto style = is_plain_ ? Style::step : static_cast<Style>(mix(step_ / phase_steps, 1) % 3);
+    if (is_plain_) pack();  // Any step may be a checkpoint.
     int due = 0;
     if (style != Style::step) {
       Record& asking = history.begin(Kind::due, number, step_);
@@ -208,11 +210,12 @@ class Stepper : Rank {
     }
     Record& stepping = history.begin(Kind::step, number, step_);
     const int code = fdsm_step(dsm, step_);
-    stepping.extra = packed_ == step_ ? 1 : 0;
+    stepping.extra = !is_plain_ && packed_ == step_ ? 1 : 0;
     require(Kind::step, History::end(stepping, code));
-    if (mix(step_, number + 100) % 200 == 0) await_checkpoint(packed_);
+    if (!is_plain_ && mix(step_, number + 100) % 200 == 0) await_checkpoint(packed_);
   }
 
+  const bool is_plain_ = std::getenv("FDSM_AUDIT_PLAIN") != nullptr;
   std::string folder_;
   std::vector<Log> logs_;
   std::uint64_t step_ = 0, author_ = 0;

@@ -20,6 +20,12 @@ def saved_by_steps(ops: list[Op]) -> list[Op]:
             for earlier, later in pairwise(own)]
 
 
+def restores_from_memory(ops: list[Op]) -> bool:
+    """Only a job that never learns which steps are due takes checkpoints in memory."""
+    offers = [op for op in ops if op.kind in (h.STEP, h.DUE)]
+    return bool(offers) and all(op.kind == h.STEP and not op.extra for op in offers)
+
+
 def check_choices(ops: list[Op], report: Report) -> None:
     """`extra` is what `fdsm_checkpoint_due` said, or whether `fdsm_step` ran the program's function."""
     answers = (op for op in ops if op.kind in (h.STEP, h.DUE) and op.code == h.OK)

@@ -1,6 +1,7 @@
-/* Memory checkpoints of a job with two nodes and two pages. The nodes store, and grant each other pages. They take
- * memory and synced checkpoints, fail at any moment, and restore. Any portion may be out of reach at one restore, and
- * back at the next. Once a restore is over, the block must be one whole moment of work that no restore has given up.
+/* Memory checkpoints of a job with two nodes and two pages. The nodes store, grant each other pages, and lose
+ * their leases for a time. They take memory and synced checkpoints, fail at any moment, and restore. Any portion may
+ * be out of reach at one restore, and back at the next. Once a restore is over, the block must be one whole moment of
+ * work that no restore has given up.
  *
  * A restore of the synced checkpoint, and a meeting, are single steps here. Each NO_ switch removes one rule; see
  * docs/model.md. */
@@ -18,6 +19,8 @@ mtype stage = running;
 byte value[PAGES], synced[PAGES], stores;
 byte owner[PAGES], bound_for[PAGES];
 byte changed;    /* Pages whose versions are later than the synced checkpoint. */
+byte dirty;      /* Pages with stores that have no version yet. */
+byte stranded;   /* Those of them that a lapsed lease has hidden, until they are saved. */
 byte charges[2]; /* By node. */
 byte given[2], taken[2]; /* Grants that have carried a charge, each with a bit of its own. */
 byte grant_of[PAGES], grants;
@@ -42,11 +45,18 @@ byte failures, chosen, left;
 inline store(n, p) {
   stores++;
   value[p] = stores;
-  changed = changed | BIT(p);
-  charges[n] = charges[n] | BIT(p)
+  dirty = dirty | BIT(p)
+}
+
+inline clean(n, p) {
+  changed = changed | (dirty & BIT(p));
+  charges[n] = charges[n] | (dirty & BIT(p));
+  dirty = dirty & ~BIT(p);
+  stranded = stranded & ~BIT(p)
 }
 
 inline give(n, p) {
+  clean(n, p);
   owner[p] = NOBODY;
   bound_for[p] = 1 - n;
   charges[n] = charges[n] & ~BIT(p);
@@ -65,7 +75,7 @@ inline take(n, p) {
 }
 
 inline forget_changes() {
-  changed = 0; charges[0] = 0; charges[1] = 0;
+  dirty = 0; stranded = 0; changed = 0; charges[0] = 0; charges[1] = 0;
   given[0] = 0; given[1] = 0; taken[0] = 0; taken[1] = 0;
   grant_of[0] = 0; grant_of[1] = 0
 }
@@ -91,6 +101,13 @@ inline pack(n, p) {
 #define MAY_STORE(n) (!HAS(frozen, n) || HAS(packed, n))
 #else
 #define MAY_STORE(n) (!HAS(frozen, n))
+#endif
+
+#define OWNED(n) ((owner[0] == (n) -> BIT(0) : 0) | (owner[1] == (n) -> BIT(1) : 0))
+#ifdef NO_LISTING_OF_STRANDED
+#define DIRTY_AT(n) (dirty & ~stranded & OWNED(n))
+#else
+#define DIRTY_AT(n) (dirty & OWNED(n))
 #endif
 
 #ifdef NO_BALANCE
@@ -132,7 +149,10 @@ active [2] proctype node() {
   byte p;
   do
   :: atomic { p = 1 - p }
-  :: atomic { stage != choosing && stage != overlaying && owner[p] == n && MAY_STORE(n) && stores < STORES -> store(n, p) }
+  :: atomic { stage != choosing && stage != overlaying && owner[p] == n && !HAS(stranded, p) && MAY_STORE(n) &&
+              stores < STORES -> store(n, p) }
+  :: atomic { stage != choosing && owner[p] == n && HAS(dirty, p) -> stranded = stranded | BIT(p) }
+  :: atomic { stage != choosing && owner[p] == n && HAS(dirty, p) -> clean(n, p) }
 #ifdef NO_HOLD_DURING_OVERLAY
   :: atomic { stage == overlaying && owner[p] == n && stores < STORES -> store(n, p) }
 #endif
@@ -141,21 +161,20 @@ active [2] proctype node() {
   :: atomic {
        stage == listing && !HAS(frozen, n) ->
        frozen = frozen | BIT(n);
-       list[n] = charges[n];
+       list[n] = charges[n] | DIRTY_AT(n);
        given_then = given_then | given[n];
        taken_then = taken_then | taken[n];
        moment[AT(cuts, 0)] = value[0];
        moment[AT(cuts, 1)] = value[1]
      }
-  :: atomic { stage == packing && HAS(list[n], p) && owner[p] != NOBODY -> pack(n, p) }
+  :: atomic { stage == packing && HAS(list[n], p) && owner[p] != NOBODY && !HAS(stranded, p) -> pack(n, p) }
   :: atomic { stage == packing && list[n] == 0 && !HAS(packed, n) -> packed = packed | BIT(n) }
   :: atomic {
        stage == overlaying && HAS(left, p) && owner[p] == n ->
        left = left & ~BIT(p);
        value[p] = bytes_of[AT(chosen, p)];
 #ifndef NO_CHARGE_FOR_OVERLAY
-       changed = changed | BIT(p);
-       charges[n] = charges[n] | BIT(p)
+       dirty = dirty | BIT(p)
 #endif
      }
   od

@@ -510,7 +510,10 @@ Task Job::offer_checkpoints(Rank& rank, std::uint64_t step) {
 }
 
 Task Job::come_late(Rank& rank, bool& waits) {
-  if (world_.now() < late_until_) co_return co_await rank.process.sleep(late_until_ - world_.now());
+  if (world_.now() < late_until_) {
+    co_await rank.process.sleep(late_until_ - world_.now());
+    co_return;
+  }
   if (long_waits_left_ == 0 || hurrying_ || random_.below(3 * rank_count_) != 0) co_return;
   --long_waits_left_;
   late_until_ = world_.now() + on_long_wait_(rank.process.machine());

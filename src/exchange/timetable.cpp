@@ -58,6 +58,7 @@ void Timetable::adopt(PageId page, const Lesson& lesson) {
 }
 
 void Timetable::retire(PageRun run) {
+  std::erase_if(retired_, [&](const Retired& earlier) { return earlier.run == run; });
   retired_.push_back({run, entries_[run.first].used_at});
   for (const PageId page : run.pages()) {
     Entry& entry = entries_[page];
@@ -116,6 +117,8 @@ Timetable::Entry* Timetable::expected_now(PageId page) {
 
 std::span<const PageId> Timetable::beat(std::uint32_t site) {
   judge();
+  // Pages that were used after the last beat's forecast may have joined its list.
+  if (const auto last = site_at(count_)) due_.erase({*last, sites_[*last].visits});
   if (sites_.size() >= most_sites) *this = {};
   ++count_;
   log_.resize(std::min(count_ + 1, logged_beats));

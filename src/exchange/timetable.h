@@ -62,6 +62,8 @@ class Timetable {
   /// It goes on as if it had forecast them all along, with each cue on trial if they are `in_doubt`. Returns
   /// how many beats ago they were last presumed to be used, if that is known.
   std::optional<std::uint64_t> resume(PageRun run, bool in_doubt);
+  /// The visits for which pages are due.
+  [[nodiscard]] std::size_t lists() const { return due_.size(); }
 
  private:
   struct Cue {

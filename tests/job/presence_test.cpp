@@ -3,9 +3,11 @@
 
 #include <gtest/gtest.h>
 
+#include <climits>
 #include <map>
 #include <random>
 #include <set>
+#include <thread>
 
 #include "job/participant.h"
 #include "support/cluster.h"
@@ -39,7 +41,7 @@ class Overtaken final : public Connection {
     return real_.call_all(calls, timeout);
   }
   void let_go(LockName name) override { real_.let_go(name); }
-  bool pause(Duration time) override { return real_.pause(time); }
+  bool pause(Duration time) override { return real_.pause(time) && ++pauses < most_pauses; }
   void interrupt() override { real_.interrupt(); }
   Outcome raise_era(Era era) override { return real_.raise_era(era); }
   std::optional<Era> era() override { return real_.era(); }
@@ -52,6 +54,8 @@ class Overtaken final : public Connection {
   Duration writes_take{};
   Duration locks_take{};
   bool only_record_serves = false;
+  int pauses = 0;
+  int most_pauses = INT_MAX;  ///< The call's time is then up.
 
  private:
   Connection& real_;
@@ -85,6 +89,20 @@ class Presence : public testing::Test {
   const std::unique_ptr<Connection> launcher = Connection::attach(cluster.socket(0).c_str());
   const std::unique_ptr<Connection> outsider = Connection::attach(cluster.socket(1).c_str());
 };
+
+TEST_F(Presence, TheWaitForALaunchersLockEndsWithItsCall) {
+  const job::JobRecord record = begin_job();
+  ASSERT_EQ(launcher->call(call::Lock{job::presence_lock(record.run, NodeId{0})}).outcome, Outcome::ok);
+  Overtaken hurried{*outsider, {}};
+  hurried.most_pauses = 1;
+  EXPECT_EQ(job::is_abandoned(hurried, record, std::chrono::seconds{20}), false);
+  EXPECT_EQ(hurried.pauses, 1);
+
+  const std::jthread interrupter{[&](const std::stop_token& done) {
+    for (; !done.stop_requested(); std::this_thread::yield()) outsider->interrupt();
+  }};
+  EXPECT_FALSE(outsider->pause(std::chrono::hours{1}));
+}
 
 TEST_F(Presence, EveryRankThatCanJoinHasItsOwnLockAndAnswers) {
   const std::vector<NodeId> all = job::stand_ins_for_hosts(job::most_ranks);

@@ -5,6 +5,7 @@ import sys
 import textwrap
 import unittest
 
+from c_program import c_program
 from known_issue import known_issue
 from scripts import PREAMBLE, ScriptTest
 from user import FDSM, attempt, run, socket_of
@@ -157,6 +158,47 @@ class InAJob(ScriptTest):
         await_file("late"); block.checkpoint(1); block.restore()
         assert word[0] == 1
         """
+
+    def test_a_restore_that_barely_met_its_timeout_leaves_later_checkpoints_needing_no_repeat(self):
+        self.job(
+            """
+            words = block.map()
+            for step in range(1, 31):
+                block.set_timeout(0.001)
+                while True:
+                    try:
+                        block.restore(); break
+                    except (fdsm.Unknown, fdsm.Unavailable):
+                        pass
+                block.set_timeout(None); block.barrier()
+                if rank == 1:
+                    time_out(block.checkpoint, step, after=0.02); append(f"late-{step}", ""); words[0] = step
+                await_file(f"late-{step}"); block.checkpoint(step)
+            """,
+            ranks=3,
+        )
+
+    def test_a_signal_handler_that_keeps_storing_does_not_starve_a_checkpoint(self):
+        program = c_program(self.folder, """
+            #include <sys/time.h>
+            static volatile uint64_t* words;
+            static void beat(int signal) { ++words[0]; }
+            int main(void) {
+              static uint64_t own; fdsm_t* dsm; void* block;
+              CHECK(!fdsm_attach(NULL, &dsm) && !fdsm_map(dsm, &block));
+              CHECK(!fdsm_protect(dsm, "own", &own, sizeof own) && !fdsm_restore(dsm, NULL));
+              words = (uint64_t*)block + (fdsm_rank(dsm) << 18);
+              sigaction(SIGALRM, &(struct sigaction){.sa_handler = beat, .sa_flags = SA_RESTART}, NULL);
+              setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
+              for (uint64_t step = 1; step <= 3; ++step) {
+                for (int word = 512; word < 1 << 18; word += 512) words[word] = step;
+                CHECK(!fdsm_checkpoint(dsm, step));
+              }
+              setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL);
+              return fdsm_detach(dsm);
+            }
+            """)
+        run(FDSM, "run", "-n", 2, "--size", "16M", "--dir", "c", "--", program, cwd=self.folder)
 
     def test_a_refused_call_lets_no_store_into_the_checkpoint(self):
         self.job(self.STORE_AFTER % "time_out(block.checkpoint, 1); refusal(block.restore)")

@@ -1,7 +1,9 @@
 """Step 0 has all of one attempt's set-up, or none."""
 
+import mmap
 import unittest
 
+from known_issue import known_issue
 from scripts import ScriptTest
 
 SEED = """
@@ -26,6 +28,18 @@ assert open(f"log-{rank}").read() == f"{seed[0]}\\n"
 """
 
 
+def trap(access):
+    """In the first attempt, a rank is killed by any other access to one of its variables."""
+    return f"""
+import ctypes, mmap
+block.protect("trap", trap := numpy.frombuffer(mmap.mmap(-1, 1 << 20), "u1"))
+if first_time("trapped") and rank == 1:
+    kill = ctypes.CFUNCTYPE(None, ctypes.c_int)(lambda number: os.kill(os.getpid(), 9))
+    libc = ctypes.CDLL(None); libc.signal(signal.SIGSEGV, kill)
+    libc.mprotect(ctypes.c_void_p(trap.ctypes.data), 1 << 20, {access})
+"""
+
+
 class StepZero(ScriptTest):
     def restarts(self, code, times=1, options=()):
         self.assertIn(f"restart {times}", self.job(code, *options))
@@ -41,15 +55,15 @@ class StepZero(ScriptTest):
         self.restarts(code, options=["--no-lending"])
 
     def test_a_job_that_is_killed_while_they_are_copied_starts_again(self):
-        unreadable_once = """
-import ctypes, mmap
-area = mmap.mmap(-1, 1 << 20); block.protect("trap", trap := numpy.frombuffer(area, "u1"))
-if first_time("trapped") and rank == 1:
-    kill = ctypes.CFUNCTYPE(None, ctypes.c_int)(lambda number: os.kill(os.getpid(), 9))
-    libc = ctypes.CDLL(None); libc.signal(signal.SIGSEGV, kill)
-    libc.mprotect(ctypes.c_void_p(trap.ctypes.data), 1 << 20, 0)
-"""
-        self.restarts(SEED + IN_LOG + unreadable_once + DIES_AFTER_THE_RESTORE + LOG_AGREES, times=2)
+        code = SEED + IN_LOG + trap(0) + DIES_AFTER_THE_RESTORE + LOG_AGREES
+        self.restarts(code, times=2)
+
+    def test_one_that_is_killed_as_they_are_put_back_should_keep_the_same_log(self):
+        agrees = "block.restore(); print('agrees:', open(f'log-{rank}').read() == f'{seed[0]}\\n')"
+        output = self.job(SEED + IN_BLOCK + IN_LOG + trap(mmap.PROT_READ) + agrees)
+        self.assertIn("restart 1", output)
+        with known_issue("step-zero-outruns-files"):
+            self.assertNotIn("False", output)
 
 
 if __name__ == "__main__":

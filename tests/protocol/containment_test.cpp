@@ -49,6 +49,29 @@ TEST_P(Containment, AnEvictionEndsTheReadersAttemptFirst) {
   expect_a_stale_load_and_no_checkpoint(stopped);
 }
 
+// The reader's node is a little late twice. The second time, its keepers have let its lease run out.
+TEST_P(Containment, AReaderThatWasLateLongAgoStillGetsTimeToAnswer) {
+  for (const bool has_run_out : {false, true}) {
+    std::optional<msg::Evict> asked;
+    story.lose([&, until = story.now() + Story::lease / 4](NodeId from, NodeId to, const Batch& batch) {
+      for (const Message& message : batch.casual) {
+        if (const auto* evict = std::get_if<msg::Evict>(&message)) asked = *evict;
+      }
+      if (has_run_out && asked && to == hosts[0] && from != hosts[1]) {
+        const_cast<Batch&>(batch).casual.emplace_back(  // NOLINT(*-const-cast)
+            msg::Evicted{asked->shard, asked->generation, asked->tenant, false, 1});
+      }
+      return carries<msg::Invalidated>(batch) && story.now() < until;
+    });
+    ASSERT_TRUE(story.store(*ranks[0], has_run_out ? ice : water));
+    story.lose_nothing();
+    ASSERT_TRUE(asked);
+    ASSERT_FALSE(has_ended(hosts[0]));
+    ASSERT_EQ(story.load(*ranks[1]), has_run_out ? ice : water);
+    story.wait(2 * Story::lease);
+  }
+}
+
 TEST_P(Containment, AResetEndsTheReadersAttemptFirst) {
   const Time stopped = story.now();
   story.host(hosts[1]).pause();

@@ -214,5 +214,32 @@ TEST_F(Learning, DeclaredMailboxesNeedNoLearning) {
   EXPECT_EQ(all.invalidations, 0);
 }
 
+/// A page that is used at each of so many beats. The forecast comes first, as it does at a barrier.
+void use_at_each_beat(Timetable& timetable, PageId page, int beats) {
+  std::vector<Timetable::Forecast> forecasts;
+  for (int beat = 0; beat < beats; ++beat) {
+    timetable.beat(1);
+    timetable.forecast(forecasts);
+    timetable.use(page, true);
+  }
+}
+
+TEST(Timetables, KeepNoListForAVisitThatIsOver) {
+  Timetable timetable;
+  use_at_each_beat(timetable, PageId{7}, 1000);
+  EXPECT_LE(timetable.lists(), 2U);
+}
+
+TEST(Timetables, ForgetARetirementThatNeverEndedOnceTheRunRetiresAgain) {
+  Timetable timetable;
+  const PageRun run{PageId{7}};
+  timetable.beat(1);
+  timetable.retire(run);
+  timetable.forget(run.first);
+  use_at_each_beat(timetable, run.first, 10);
+  timetable.retire(run);
+  EXPECT_EQ(timetable.resume(run, false), 0U);
+}
+
 }  // namespace
 }  // namespace fdsm

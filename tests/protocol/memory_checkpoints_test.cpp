@@ -24,7 +24,7 @@ class MemoryStory : public JobStory {
 
   explicit MemoryStory(const Settings& settings) : JobStory(settings) {
     memory_policy = MemoryPolicy::every_step;
-    EXPECT_EQ(resume(), 0U);
+    EXPECT_EQ(resume({NodeId{0}, NodeId{1}}), 0U);
   }
 
   void advance(std::uint64_t step) {
@@ -300,7 +300,7 @@ TEST(MemoryCheckpoints, TheRanksGoOnWhileEveryHolderIsSlow) {
   for (std::uint64_t step = 1; step <= 9; ++step) story.take_step(step, 1ms);
   EXPECT_LT(story.now() - began, 2 * Story::lease);
   EXPECT_EQ(story.counters().memory_skips, 8U);
-  EXPECT_EQ(story.restart(), 1U);
+  EXPECT_EQ(story.restart({NodeId{0}, NodeId{1}}), 1U);
 }
 
 /// The count of restarts without progress, after an attempt that has gone on from step 1 in memory.
@@ -315,10 +315,12 @@ std::uint32_t stalls_after(const std::function<void(MemoryStory&)>& work) {
 }
 
 TEST(MemoryCheckpoints, OnlyANewStepOrNewBytesAreProgress) {
-  const auto again = [](MemoryStory& story) { ASSERT_TRUE(story.all_call(story.ranks, memory_step(1))); };
+  const auto again = [](MemoryStory& story) {
+    ASSERT_TRUE(story.all_call(story.ranks, memory_step(1)));
+    story.wait(100ms);
+  };
   EXPECT_EQ(stalls_after([&](MemoryStory& story) { again(story), again(story); }), 3U);
-  EXPECT_EQ(stalls_after([&](MemoryStory& story) { again(story), story.wait(100ms), story.take_step(2); }),
-            0U);
+  EXPECT_EQ(stalls_after([&](MemoryStory& story) { again(story), story.take_step(2); }), 0U);
   EXPECT_EQ(stalls_after([&](MemoryStory& story) { again(story), story.advance(7), again(story); }), 0U);
 }
 

@@ -19,3 +19,5 @@ Copying first in both cases was tried. The copies are then the job's first chang
 **Test.** `tests/private_state/test_step_zero.py`.
 
 **Cost.** Such a job saves its variables once more. The second kind also makes one more commit.
+
+**Still open,** as `step-zero-outruns-files`. A kept file is tied to step 0 only as the restore puts it back. After a kill between the commit and then, the file has the second attempt's set-up. The cure is a record of each file in step 0, whose note must count only once that is committed.
