@@ -143,7 +143,7 @@ struct Checkpoint {
   /// To all, if a section of a caller's own process has come after its flush. They also take their copies
   /// again.
   static constexpr std::uint64_t prepare_again = 3;
-  /// For step zero. Any other answer to a restore is its step.
+  /// For step zero. If a restore's step has this number, its answer has a Combined.
   static constexpr std::uint64_t take_first_copies = UINT64_MAX;
 
   Purpose purpose;

@@ -54,6 +54,9 @@ class StepZero(ScriptTest):
         code = SEED + IN_BLOCK + IN_LOG + DIES_AFTER_THE_RESTORE + BLOCK_AGREES + LOG_AGREES
         self.restarts(code, options=["--no-lending"])
 
+    def test_the_highest_step_is_not_taken_for_a_question_about_it(self):
+        self.job("block.restore(); block.checkpoint(2**64 - 1); assert block.restore() == 2**64 - 1")
+
     def test_a_job_that_is_killed_while_they_are_copied_starts_again(self):
         code = SEED + IN_LOG + trap(0) + DIES_AFTER_THE_RESTORE + LOG_AGREES
         self.restarts(code, times=2)
