@@ -204,18 +204,19 @@ Settings with_a_piece_a_page() {
   return settings;
 }
 
-/// The first rank's node hears of only ten pieces a second from the holders that are `slow`.
+/// The first rank's node hears of only ten pieces a second from each holder that is `slow`.
 void throttle(MemoryStory& story, const std::function<bool(NodeId)>& slow) {
-  story.lose([&story, slow, began = story.now()](NodeId from, NodeId, const Batch& batch) {
-    return slow(from) &&
-           std::ranges::all_of(batch.casual,
-                               [&](const Message& message) {
-                                 const auto* answer = std::get_if<msg::Deposited>(&message);
-                                 return answer != nullptr && answer->piece.rank == 0 &&
-                                        answer->piece.index * 100ms > story.now() - began;
-                               }) &&
-           !batch.casual.empty();
-  });
+  story.lose(
+      [&story, slow, next = std::map<NodeId, Time>{}](NodeId from, NodeId, const Batch& batch) mutable {
+        std::erase_if(const_cast<Batch&>(batch).casual, [&](const Message& message) {  // NOLINT(*-const-cast)
+          const auto* answer = std::get_if<msg::Deposited>(&message);
+          if (answer == nullptr || answer->piece.rank != 0 || !slow(from)) return false;
+          if (story.now() < next[from]) return true;
+          next[from] = story.now() + 100ms;
+          return false;
+        });
+        return false;
+      });
 }
 
 TEST(MemoryCheckpoints, HoldersAreSoughtUntilTwoHaveAnswered) {
@@ -275,7 +276,7 @@ TEST(MemoryCheckpoints, OneThatAHolderHasDroppedIsFollowedByASyncedOne) {
   settings.resident_limit = 16;
   MemoryStory story{settings};
   Process& reader = story.map(story.spare_holder_at(1));
-  for (std::uint64_t page = 16; page < 48; ++page)
+  for (std::uint64_t page = 32; page < 64; ++page)
     ASSERT_TRUE(story.finish(story.begin(reader.touch(PageId{page}, Access::read))));
   story.wait(1s);
   story.take_step(2, 1s);
