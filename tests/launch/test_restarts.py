@@ -130,7 +130,7 @@ class Stalls(JobTest):
         self.assertEqual(self.starts(protects, "block.map()[4096 * block.rank] = 1"), 2)
 
     def test_nor_with_one_that_is_protected_after_the_restore(self) -> None:
-        self.assertEqual(self.starts("pass", "block.protect('own', own := numpy.ones(9))"), 3)
+        self.assertEqual(self.starts("pass", "block.protect('own', own := numpy.ones(9))"), 2)
 
     def test_new_values_of_a_variable_under_the_same_number_are_progress(self) -> None:
         self.assertEqual(self.starts("own = numpy.ones(9); block.protect('own', own)", "own += 1"), 5)
