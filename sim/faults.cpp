@@ -140,6 +140,9 @@ Duration Faults::interrupt_briefly(Machine& victim) {
     strike(random_.one_of<Kind>({{"paused node", &Faults::pause_node}, {"isolated host", &Faults::isolate}}),
            victim);
     outage_.reset();
+    // The few pages here would be saved long before the meeting is over. A real rank's are not.
+    if (random_.percent(60))
+      censors_.push_back({index_of<msg::Save>, 0, 100, world_.now() + outage + random_.up_to(outage / 2)});
     world_.count("short fault at a step's meeting");
   });
   return outage - lease / 8 + random_.up_to(lease / 4);

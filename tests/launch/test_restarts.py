@@ -11,7 +11,6 @@ import unittest
 from pathlib import Path
 
 from jobs import STEPPER, JobTest, await_death, eventually, node_of_rank, node_pid, rank_pid, steps
-from known_issue import known_issue
 from user import Background, attempt, run
 
 # It reads a page before its restore. In its first run, its ranks then pass that page round for ever.
