@@ -319,6 +319,7 @@ def main(seed):
     step = block.restore()
     [(output.is_kept or output.keep(), output.open()) for output in each("after the restore")]
     stop = os.environ["FDSM_COMMAND"], "stop", "--dir", "../c"
+    asking = None
     while step < plan.steps:
         step += 1
         [output.step(step) for output in outputs]
@@ -326,7 +327,7 @@ def main(seed):
         block.barrier()
         if event and block.rank == 0:
             Path(f"../done/{step}").touch()
-            asking = subprocess.Popen(stop) if "stop" in event else None
+            asking = subprocess.Popen(stop) if "stop" in event else asking
             event in ("stop", "stop and kill") and asking.wait()
             "kill" in event and os.kill(os.getpid(), 9)
         block.barrier()
@@ -335,6 +336,7 @@ def main(seed):
         elif step in plan.due:
             block.checkpoint(step)
     [output.close() for output in outputs]
+    asking and asking.wait()
     block.close()
 
 
