@@ -10,6 +10,7 @@
 #include "client/interpose/interposed.h"
 #include "client/interpose/loaded_object.h"
 #include "client/numerics.h"
+#include "job/refused_inputs.h"
 #include "system/environment.h"
 #include "system/files.h"
 
@@ -136,12 +137,17 @@ std::uint32_t name_of_choice(std::string_view text) { return short_digest_of(tex
 
 /// Its host may be lost, so no checkpoint may have work from an input that is in no note.
 job::Tried<> await_launcher(Timeout timeout) {
+  end_if_input_is_refused();
   if (await_note_of_inputs(timeout)) return {};
   fail(Outcome::unavailable, "this rank's launcher has not yet noted its inputs; it may be stopped");
   return tl::unexpected{Outcome::unavailable};
 }
 
 }  // namespace
+
+void end_if_input_is_refused() {
+  if (job::used_refused_input()) end_process("it has read an input that its launcher refuses");
+}
 
 void note_module(std::uintptr_t address) {
   constexpr std::size_t most_unseen = 4096;  // A process may never look.

@@ -45,4 +45,7 @@ class OwnBuild {
   bool has_stepped_ = false;
 };
 
+/// For a rank, before anything that it has made from such an input can be saved.
+void end_if_input_is_refused();
+
 }  // namespace fdsm
