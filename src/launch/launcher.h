@@ -100,7 +100,8 @@ class Launcher {
 
   Admission admission_{site_, order_, call_timeout_};
   Preparation preparation_{site_, call_timeout_, limits_.give_up_after};
-  InputWatch input_watch_{whereabouts_.input_note(site_), site_.host()};
+  InputWatch input_watch_{whereabouts_.input_note(site_), site_.host(),
+                          site_.folder.node(site_.nodes.front())};
   Narrator narrator_;
   Lookout lookout_{supervisor_, call_timeout_};
   LossWatch loss_watch_{site_, order_};

@@ -63,7 +63,8 @@ class Member {
         gives_up_on_ranks_(options.give_up_on_ranks) {}
 
   Result<int> run(const std::string& path, const Whereabouts& whereabouts) {
-    inputs_.emplace(whereabouts.input_note(site_), static_cast<NodeId>(rank_));
+    inputs_.emplace(whereabouts.input_note(site_), static_cast<NodeId>(rank_),
+                    site_.folder.node(connection_.node()));
     Result<int> status = take_part(path, whereabouts);
     const job::JobRecord& record = enlistment_.record();
     if (record.run == run_ && record.state == State::finished) inputs_->remove_notes(true);
