@@ -106,6 +106,9 @@ class OnOneHost(InputTest):
         self.assert_finishes(self.job(READ, options=["--continue"]))
         self.assertEqual(list(self.folder.rglob(".fdsm-inputs*")), [])
 
+    def test_so_is_one_whose_folder_was_opened_to_a_group_before_it_read_the_file(self):
+        self.assert_refused(self.job(f"os.system('chmod -R g+rX .'); {READ}", meanwhile="echo 2 >file"))
+
     def test_so_is_one_after_a_change_that_came_before_the_launcher_had_looked(self):
         change = "os.kill(os.getppid(), 19); {}; os.system('echo 2 >file'); os.kill(os.getppid(), 18)"
         self.assert_refused(self.job(change.format(READ)))

@@ -14,5 +14,6 @@
 
 - **What failed:** For that wait, the launcher first locked the pipe from each read until the next save. While it digests many small files it is hardly ever unlocked, so a rank could starve. Now the rank asks, and the launcher locks the byte that the question names.
 - **What it broke:** A tester of this fix had a job refused for its own output. A restart had opened that for both and closed it, which brought back the stamp from before the job wrote it. The close now takes the stamp of its own opening.
+- **And:** Ranks knew the pipe by its exact mode, so a `chmod -R` over the folder silenced them. A pipe with a name now needs only to be a pipe.
 - **Test:** `launch.input_files`, `launch.input_files.hosts` and `launch.same_job`.
 - **Cost:** Two questions for each process, each with one synced write if the note has changed. A stopped launcher holds up its ranks' restore and first step. On a busy machine, to open a file for both and close it unchanged took 200 to 420 µs in place of 40 to 70, in three runs. Opening to read, and a restore with its first checkpoint, were within the noise.
