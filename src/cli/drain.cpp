@@ -76,8 +76,7 @@ class Draining {
     if (!record) return "the cluster does not serve";
     if (record->active() && !request_.undo && (drain_.nodes & ~record->drained).any())
       return fail("the drain was ended before the ranks and pages had left");
-    // Their launchers tell them too, where they have any.
-    launch::set_drained(site_, drain_.nodes, !request_.undo);
+    FDSM_TRY(tell_nodes(*record));
     if (request_.undo || request_.no_wait) return tell_of_beginning(*record);
     if (!ranks_have_left(*record, drain_.nodes))
       return "the job will leave at its next fdsm_step or checkpoint, but has not yet";
@@ -94,6 +93,17 @@ class Draining {
     }
     connection_ = std::move(*connection);
     return {};
+  }
+
+  /// In a job, its record has the drain, and their launchers tell them too.
+  [[nodiscard]] Result<> tell_nodes(const job::JobRecord& record) const {
+    const bool must_hear = !record.active() && !request_.undo;
+    const job::NodeSet heard =
+        launch::set_drained(site_, drain_.nodes, !request_.undo,
+                            must_hear ? std::optional<Duration>{drain_call_timeout} : std::nullopt);
+    if (!must_hear || heard == drain_.nodes) return {};
+    return fail(fmt::format("{} does not answer, and with no job running only it could remember its drain",
+                            site_.config.name(job::members(drain_.nodes & ~heard).front())));
   }
 
   [[nodiscard]] std::string tell_of_beginning(const job::JobRecord& record) const {

@@ -5,11 +5,12 @@
 
 namespace fdsm::launch {
 
-job::NodeSet set_drained(const Site& site, const job::NodeSet& nodes, bool drained) {
+job::NodeSet set_drained(const Site& site, const job::NodeSet& nodes, bool drained,
+                         std::optional<Duration> patience) {
   job::NodeSet heard;
   if (nodes.none()) return heard;
   for (const auto& [node, report] :
-       reports_from(site, job::members(nodes), {.drain = drained, .end_drain = !drained}))
+       reports_from(site, job::members(nodes), {.drain = drained, .end_drain = !drained}, patience))
     heard.set(raw(node));
   return heard;
 }

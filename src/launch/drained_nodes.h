@@ -5,8 +5,9 @@
 
 namespace fdsm::launch {
 
-/// Returns those that have heard.
-job::NodeSet set_drained(const Site& site, const job::NodeSet& nodes, bool drained);
+/// Returns those that have heard. The `patience` is as in reports_from().
+job::NodeSet set_drained(const Site& site, const job::NodeSet& nodes, bool drained,
+                         std::optional<Duration> patience = {});
 
 /// Keeps this host's nodes as the job record has them. So a new run ends an earlier drain.
 class DrainedNodes {

@@ -229,6 +229,11 @@ class Drain(Watched):
         self.list_hosts(6)
         self.bring_up(6)
         drain = FDSM, "cluster", "drain", "--dir", self.dir_of(5)
+        os.kill(paused := node_pid(self.dir_of(0), 0), signal.SIGSTOP)
+        try:
+            self.assert_fails(1, "only it could remember", *drain, 0)
+        finally:
+            os.kill(paused, signal.SIGCONT)
         for host in 0, 1, 2:
             run(*drain, host)
         self.assertGreaterEqual(self.keepers(5), {3, 4, 5})
