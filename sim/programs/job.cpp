@@ -442,6 +442,14 @@ Task Job::checkpoint(Rank& rank, std::uint64_t step) {
                   .argument = step},
       .copies = copier == rank.membership.rank ? Copies::sound : Copies::none};
   rank.saves = step;
+  const auto knows_of_stop = [&](NodeId node) {
+    const Machine& machine = cluster_.machine(node);
+    return machine.up() && machine.engine().era().stopping == rank.membership.attempt;
+  };
+  const bool stop_was_known = stops_known_
+                                  .try_emplace({rank.membership.attempt, step},
+                                               std::ranges::all_of(rank.membership.nodes, knows_of_stop))
+                                  .first->second;
   co_await insist(rank, call);
   const Time copied_at = world_.now();
   // Copies are taken first, and are checked after they were last taken.
@@ -453,9 +461,8 @@ Task Job::checkpoint(Rank& rank, std::uint64_t step) {
                                : last == Asked::check_copies || last == Asked::prepare_again,
                    "job: rank {} was not asked about its copies", rank.membership.rank);
     // A stop that comes after the copies has them taken once more.
-    const bool for_stop = last == Asked::prepare_again &&
-                          rank.process.machine().engine().era().stopping == rank.membership.attempt &&
-                          !std::exchange(asked_for_stop, true);
+    const bool for_stop = last == Asked::prepare_again && !stop_was_known &&
+                          knows_of_stop(rank.process.machine().id()) && !std::exchange(asked_for_stop, true);
     // Half a lease by a node's clock, which may be fast.
     const bool repeated = before == Asked::check_copies || last == Asked::prepare_again;
     world_.require(!repeated || for_stop || world_.now() - copied_at >= cluster_.settings().lease * 45 / 100,

@@ -129,6 +129,8 @@ class Job final : public Workload {
   bool has_workers_;
   bool stops_;                       ///< Its first two runs are asked to.
   std::set<std::uint32_t> stopped_;  ///< Their last attempts.
+  /// By attempt and step: all nodes had heard of a stop before any rank called for that checkpoint.
+  std::map<std::pair<std::uint32_t, std::uint64_t>, bool> stops_known_;
   /// By attempt and offer: whether it was due for the first rank that made it.
   std::map<std::pair<std::uint32_t, std::uint64_t>, bool> was_due_;
   std::uint64_t sums_a_step_ = random_.one_of({0, 1, 4, 24, 48});
