@@ -10,7 +10,7 @@ import unittest
 from pathlib import Path
 
 from c_program import c_program
-from jobs import AS_UNIT, HostsTest, steps
+from jobs import AS_UNIT, HostsTest, eventually, steps
 from known_issue import known_issue
 from user import FDSM, Background, attempt, cluster, run
 
@@ -129,6 +129,15 @@ class OnOneHost(InputTest):
         self.assert_refused(self.job("open('file', 'r+').read()", meanwhile="echo 2 >file"))
         program = c_program(self.folder, FSTREAM, compiler="c++")
         self.assert_refused(attempt(*self.command(1, "--fresh"), program))
+
+    def test_one_that_was_open_for_both_counts_after_its_launcher_was_killed(self):
+        job = *self.command(1), sys.executable, "model.py", "file = open('file', 'r+b', 0)", ""
+        attempt(*AS_UNIT, "env", "END=os.kill(os.getppid(), 9); os.kill(os.getpid(), 9)", *job)
+        eventually(lambda: not self.survivors(), "the job's processes had gone")
+        Path("file").write_text("2")
+        result = attempt(*AS_UNIT, *job)
+        with known_issue("killed-job-forgets-open-input"):
+            self.assert_refused(result)
 
     def test_one_that_was_left_open_for_both_counts_once_its_ranks_have_gone(self):
         def unit(in_step):
