@@ -7,12 +7,10 @@ void Progress::note_restore(std::uint64_t step, bool from_memory) {
   state_ = {.restored_step = step, .last = from_memory ? Last::unknown : Last::synced};
 }
 
-void Progress::note_put_back(std::span<const PageRun> dirty) {
+void Progress::note_put_back(const std::function<std::vector<PageId>()>& written) {
   if (state_.last != Last::synced) return;
   context_.changed_block = false;
-  for (const PageRun run : dirty) {
-    for (const PageId page : run.pages()) context_.restamped.insert(page);
-  }
+  for (const PageId page : written()) context_.restamped.insert(page);
 }
 
 void Progress::note_late_stamps() {

@@ -3,6 +3,8 @@
 // same where that cannot be done. So no job that only repeats itself passes for one that gets on.
 #pragma once
 
+#include <functional>
+
 #include "core/context.h"
 
 namespace fdsm {
@@ -14,7 +16,8 @@ class Progress {
   void begin() { state_ = {}; }
   void note_restore(std::uint64_t step, bool from_memory);
   /// The ranks have put their private state back, which stamps those pages of their tables anew.
-  void note_put_back(std::span<const PageRun> dirty);
+  /// Only a synced checkpoint's restore asks which are `written`.
+  void note_put_back(const std::function<std::vector<PageId>()>& written);
   /// A rank has added to its private state since, and nothing shows which pages that has stamped.
   void note_late_stamps();
 

@@ -11,7 +11,6 @@ import unittest
 from pathlib import Path
 
 from jobs import STEPPER, JobTest, await_death, eventually, node_of_rank, node_pid, rank_pid, steps
-from known_issue import known_issue
 from user import Background, attempt, run
 
 # It reads a page before its restore. In its first run, its ranks then pass that page round for ever.
@@ -141,9 +140,7 @@ class Stalls(JobTest):
         code += "block.checkpoint(7); block.barrier()\n"
         code += "cells[at] > 5 or block.rank == 0 or os.kill(os.getpid(), 9); block.barrier()"
         status, output = attempt(*self.command(2, "--max-restarts", 2), sys.executable, "-c", code)
-        self.assertIn("restart 2", output)
-        with known_issue("same-step-progress-ends-job"):
-            self.assertEqual(status, 0)
+        self.assertEqual((status, "5 restarts" in output), (0, True), output)
 
     def test_new_work_of_one_rank_under_the_same_number_is_progress(self) -> None:
         self.assertEqual(self.starts("pass", "if block.rank == 6: block.map()[0] += 1"), 5)
