@@ -9,7 +9,9 @@ from user import BUILD, FDSM, UserTest, attempt, run
 class Components(UserTest):
     def lines_of(self, program: str, *wrapper: str) -> list[str]:
         cluster = "-q", "-n", 2, "--size", "16M", "--durability", "memory", "--dir", self.folder / "c"
-        return run(FDSM, "run", *cluster, "--", *wrapper, BUILD / "bin" / program).splitlines()
+        lines = run(FDSM, "run", *cluster, "--", *wrapper, BUILD / "bin" / program).splitlines()
+        # On a busy machine the launcher may rightly name a rank that lacks a processor.
+        return [line for line in lines if "holds the others up: it is a straggler" not in line]
 
     def test_the_root_of_a_broadcast_is_only_read(self):
         self.assertEqual(self.lines_of("fortran_component_test"), ["0"])

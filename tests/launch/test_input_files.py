@@ -31,7 +31,7 @@ for step in range(step + 1, 6):
             Path("killed").touch(), os.system(os.environ.get("MEANWHILE", ""))
             exec(os.environ.get("END", "os.kill(os.getpid(), 9)"))
         block.barrier()
-print("total", step)
+os.write(1, f"total {step}\\n".encode())
 """
 # More reports than their pipe holds. Its launcher goes on only once it has come to a halt.
 FLOOD = """
