@@ -33,7 +33,7 @@ while step < 60:
     block.step(step)
 assert own[0] == 60
 """
-# Step 0 lacks the variable and the file. The first attempt is killed after so many steps, if any.
+# Step 0 lacks the file, and a late variable. The first attempt is killed after so many steps, if any.
 GOES_BACK = """
 import fdsm, numpy, os, sys
 block = fdsm.attach()
@@ -52,6 +52,8 @@ for step in range(first + 1, first + 6):
     count += 1
     block.rank or print(step, file=open("log", "a"), flush=True)
     block.step(step)
+    # A late variable's first checkpoint is synced anyway. Until one has been timed, the next is due soon.
+    step != 1 or late or block.checkpoint(step)
     if step == killed_at and block.rank == 1 and not os.path.exists("struck"):
         open("struck", "w").close()
         os.kill(os.getpid(), 9)

@@ -21,3 +21,4 @@ Copying first in both cases was tried. The copies are then the job's first chang
 **Cost.** Such a job saves its variables once more. The second kind also makes one more commit.
 
 **Still open,** as `step-zero-outruns-files`. A kept file is tied to step 0 only as the restore puts it back. After a kill between the commit and then, the file has the second attempt's set-up. The cure is a record of each file in step 0, whose note must count only once that is committed.
+- **A test that changed:** In `job.memory`, an early variable's first step used to be synced, which timed a checkpoint and put the next far off. Step 0 now has that variable, so the first synced checkpoint came within a second, at any step. The program now takes the one at step 1 itself.
