@@ -119,7 +119,8 @@ Task Checkpoints::take_in_memory(bool& taken) {
   pacer_.note_in_memory();
   ++context_.counters.memory_checkpoints;
   if (!leads() || noting_.busy()) co_return;
-  if (!record_->memory.ahead || context_.now - noted_at_ >= leases_between_notes * context_.settings.lease) {
+  if (!record_->memory.ahead || noted_at_ == Time{} ||
+      context_.now - noted_at_ >= leases_between_notes * context_.settings.lease) {
     if (is_new) noted_at_ = context_.now;
     noting_.start(note_in_record(portion.of, is_new || planted("repeated-step-is-progress")));
   }

@@ -24,6 +24,7 @@ function(fdsm_shaken_stories name filter)
 endfunction()
 fdsm_shaken_stories(turns Turns/* 5006 5007 9999 101010)
 fdsm_shaken_stories(couriers Couriers.WriterKeepsItsLease* 3008 5007)
+fdsm_shaken_stories(progress MemoryCheckpoints.OnlyANewStep* 44877067)
 fdsm_shaken_stories(one_way_cuts KnownWaits/OneWayCuts.*/1 9)
 fdsm_shaken_stories(one_way_cuts KnownWaits/OneWayCuts.*/5 102)
 
