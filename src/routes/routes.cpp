@@ -260,7 +260,9 @@ NodeId Routes::onward(NodeId peer) {
     if (offer.echoed < route[Way::direct].asked) offer.shape = Shape::closed;
   }
   const Offer& chosen = best(offers);
-  const Shape worst = planted("doubted-detour-is-left") ? Shape::sound : Shape::suspect;
+  // But while this node is wary, many ways are in doubt, and that one may lead over a bridge that is flooded.
+  const bool is_wary = context_.now < wary_until_;
+  const Shape worst = is_wary || planted("doubted-detour-is-left") ? Shape::sound : Shape::suspect;
   return chosen.shape <= worst ? chosen.path.hop : peer;
 }
 
